@@ -18,12 +18,12 @@ import (
 
 // loseChanges copies the store's disks, lets the drill's call change and another meeting begin, and then stops
 // the store and puts the copies back. It returns the client of the meeting that they lack.
-func (d *drill) loseChanges() *client.Client {
+func (d *drill) loseChanges(meeting string) *client.Client {
 	nodes := d.cluster.Processes(cluster.Store)
 	for _, node := range nodes {
 		d.must(node.SaveDisk())
 	}
-	late := d.joinRoom("late", "bob", client.Config{})
+	late := d.joinRoom(meeting, "bob", client.Config{})
 	for range 2 {
 		d.must(d.listener.SetAttributes(map[string]string{"lost": time.Now().String()}).Wait(d.Context()))
 		time.Sleep(400 * time.Millisecond) // Servers of the last release know only of the commits that heartbeats name.
@@ -64,7 +64,7 @@ func TestRunbookDeclareARestore(t *testing.T) {
 		t.Errorf("on a running store: %v: %s", err, output)
 	}
 
-	late := d.loseChanges()
+	late := d.loseChanges("late")
 	// The first node leads if the logs are equal, and it is the one that the command cannot tell.
 	for _, node := range nodes[1:] {
 		d.must(node.Restart(t.Context()))
@@ -96,10 +96,20 @@ func TestRunbookDeclareARestore(t *testing.T) {
 	}
 }
 
-func TestARestoreThatNobodyDeclaresEndsOnlyThoseWhomTheLogLacks(t *testing.T) {
+// The first restore costs nobody anything, since the workers hand their rooms back. They do not outlive the second.
+func TestARestoreThatNobodyDeclaresEndsOnlyThoseWhomNoLogOrWorkerHas(t *testing.T) {
 	d := newDrill(t)
-	era, late := d.era(), d.loseChanges()
-	d.restart(d.cluster.Processes(cluster.Store)...)
+	nodes, workers := d.cluster.Processes(cluster.Store), d.cluster.Processes(cluster.Worker)
+	era, kept := d.era(), d.loseChanges("kept")
+	d.restart(nodes...)
+	d.callGoesOn(1)
+	d.must(kept.SetAttributes(map[string]string{"still": "here"}).Wait(d.Context()))
+
+	late := d.loseChanges("late")
+	for _, worker := range workers {
+		d.must(worker.Kill())
+	}
+	d.restart(slices.Concat(nodes, workers)...)
 	d.callGoesOn(2)
 	d.eventually("the lost meeting has ended", func() bool { return late.Err() != nil })
 	if !errors.Is(late.Err(), client.ErrLost) || d.era() != era {
@@ -150,7 +160,7 @@ func TestTheStoreRestartsAndIsRestoredInTheMiddleOfAnUpgrade(t *testing.T) {
 			if d.era() != era {
 				t.Errorf("era %d follows %d", d.era(), era)
 			}
-			d.loseChanges()
+			d.loseChanges("late")
 			d.restart(nodes...)
 			d.callGoesOn(2)
 		})
@@ -167,7 +177,7 @@ func TestRunbookDeclareARestoreOfASingleNode(t *testing.T) {
 	if output, err := declare(); err == nil || !strings.Contains(output, "must be stopped") {
 		t.Errorf("on a running store: %v: %s", err, output)
 	}
-	late := d.loseChanges()
+	late := d.loseChanges("late")
 	if output, err := declare(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}

@@ -98,6 +98,12 @@ groups:
         annotations:
           summary: A store node found its files damaged, and takes a peer's copy.
 
+      - alert: LanternStoreSetALogAside
+        expr: lantern_store_logs_set_aside > 0
+        labels: {severity: page}
+        annotations:
+          summary: A store node came back with a log that may have changes which its shard lacks.
+
       - alert: LanternStoreStartedNewEra
         expr: max by (shard) (lantern_store_era) > min by (shard) (min_over_time(lantern_store_era[1h]))
         labels: {severity: page}

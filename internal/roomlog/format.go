@@ -91,6 +91,8 @@ type Header struct {
 	Refused int64
 	// NoticeOwed says that the app must be told to read its rooms again. It is set from the start of a history until workers have had time to do that.
 	NoticeOwed bool
+	// RollCallOwed is set from the start of a history until its leader has heard what the workers run.
+	RollCallOwed bool
 	// Reserve is empty before version.Reserve.
 	Reserve Reserve
 }
@@ -140,6 +142,9 @@ func (h *Header) SetList(list *logpb.ShardList) {
 // Header.NoticeOwed is a 1 in the bits above a refusal's age. Earlier builds wrote other values there too.
 const noticeShift = 60
 
+// Header.RollCallOwed lies above the 32 bits of Shard, where version 5 drops it.
+const rollCallShift = 32
+
 // refusalMemory is in microseconds. The age of a refusal lies above the 32 bits of Shards, where older builds drop it.
 const refusalMemory, refusalShift = 60_000_000, 32
 
@@ -149,7 +154,7 @@ func (h *Header) appendTo(b []byte, format uint64) []byte {
 	if age := h.Time - h.Refused; h.Refused != 0 && age < refusalMemory {
 		shards |= uint64(age+1) << refusalShift
 	}
-	b = appendNumbers(b, format, uint64(h.Era), uint64(h.Time), h.Floor, uint64(h.Shard), shards, uint64(len(h.Draining)))
+	b = appendNumbers(b, format, uint64(h.Era), uint64(h.Time), h.Floor, flag(h.RollCallOwed)<<rollCallShift|uint64(h.Shard), shards, uint64(len(h.Draining)))
 	for _, drain := range h.Draining {
 		b = appendNumbers(b, drain.ID, drain.Name)
 	}
@@ -174,7 +179,7 @@ func readHeader(r *reader) (_ Header, format uint64, _ error) {
 	era, time, floor, shard, shards := r.number(), r.number(), r.number(), r.number(), r.number()
 	h.Era, h.Time, h.Floor, h.Shard = uint32(era), int64(time), floor, uint32(shard)
 	h.NoticeOwed, shards = shards>>noticeShift == 1, shards&(1<<noticeShift-1)
-	h.Shards = uint32(shards)
+	h.Shards, h.RollCallOwed = uint32(shards), shard>>rollCallShift == 1
 	if shards>>refusalShift != 0 {
 		h.Refused = h.Time + 1 - int64(shards>>refusalShift)
 	}

@@ -149,10 +149,15 @@ func (d *PendingBatch) Claim(room string, owner *logpb.Worker, cause logpb.Claim
 
 // PutClaim is Claim for one that says more. It fills in the epoch, the era, the time and the previous owner.
 func (d *PendingBatch) PutClaim(room string, claim *logpb.Claim) *logpb.Claim {
+	return d.claimAbove(room, claim, 0)
+}
+
+// claimAbove is PutClaim for a claim that must also outrank some epoch.
+func (d *PendingBatch) claimAbove(room string, claim *logpb.Claim, epoch uint64) *logpb.Claim {
 	h := d.head(room)
 	claim.Epoch, claim.Era, claim.TimeUs = d.Header.Floor+1, d.Header.Era, d.Header.Time
 	if h.claim != nil {
-		claim.Epoch, claim.Previous = nextEpoch(h.claim, claim, d.Header.Floor), h.claim.GetOwner()
+		claim.Epoch, claim.Previous = max(nextEpoch(h.claim, claim, d.Header.Floor), epoch+1), h.claim.GetOwner()
 		if claim.Epoch != h.epoch+1 {
 			claim.PreviousEpoch = h.epoch
 		}

@@ -40,6 +40,8 @@ var unitMutants = []struct {
 	{"branches are neither ranked by chance nor trusted", "store/member", "TestRandomSchedulesOfRestores", edits{mutate.False("rival-branch"), mutate.False("history-follows-clock")}},
 	{"the later branch ranks higher", "store/member", "TestRandomSchedulesOfRestores", edits{mutate.False("history-follows-clock")}},
 	{"a later era needs that proof too", "store/member", "TestRandomSchedulesOfRestores", edits{mutate.False("rival-era")}},
+	{"a log of another branch is set aside", "store/member", "TestMostDisksOfAnAbandonedBranchDestroyNoOther", edits{mutate.False("set-aside")}},
+	{"so is one that goes on past a comparison", "store/member", "TestANodeThatWasRuledGoneKeepsWhatOnlyItHas", edits{mutate.True("aside-tail")}},
 	{"an abandoned era stops no quorum", "store/member", "TestRandomSchedulesOfRestores", edits{mutate.True("abandoned-era")}},
 	{"a leader logs the disks that its list lacks", "store/member", "TestALeaderLogsTheDisksThatItsListLacks", edits{mutate.Skip("record-disks")}},
 	{"a shard waits for word of an added one", "store/lead", "TestAShardThatRestartsWithItsWorkersAwaitsAnAddedOne", edits{mutate.False("awaits-reminder")}},

@@ -47,6 +47,11 @@ func (l *timeline) copyDisks() {
 	l.restore = func(ownerDies bool) {
 		l.w.tell("the copy is restored")
 		l.w.Store.Depose(time.Second)
+		if l.w.Store.callsRoll && !ownerDies && l.claim() != nil {
+			restore()
+			l.w.Seen["restores under a room that is handed back"]++
+			return
+		}
 		if ownerDies && l.claim() != nil {
 			l.replace(l.owner())
 		}
@@ -118,8 +123,11 @@ func (l *timeline) step() {
 	}
 }
 
-func randomRestores(seed uint64) *World {
+func randomRestores(seed uint64) *World { return playRestores(seed, false) }
+
+func playRestores(seed uint64, callsRoll bool) *World {
 	l := &timeline{desk: &desk{w: New(seed), room: "desk", links: map[*Worker]*simConn{}}, welcome: map[string]*absentee{}}
+	l.w.Store.callsRoll = callsRoll
 	l.w.Run(time.Second)
 	l.copyDisks()
 	for range 30 {
@@ -131,3 +139,8 @@ func randomRestores(seed uint64) *World {
 }
 
 func TestRandomSchedulesOfRestores(t *testing.T) { playSeeds(t, randomRestores) }
+
+// A room whose owner outlives a restore loses nothing.
+func TestRandomSchedulesOfRollCalls(t *testing.T) {
+	playSeeds(t, func(seed uint64) *World { return playRestores(seed, true) })
+}

@@ -40,6 +40,10 @@ type Store struct {
 	history uint64
 	// fenced is the history of the last term.
 	fenced uint64
+	// kept is the progress of the last batch from before that history.
+	kept uint64
+	// callsRoll has leaders take rooms back from their owners. Without it, a schedule plays owners that answer too late.
+	callsRoll bool
 	// restore puts old batches in place before the next term, which then begins a new era.
 	restore func()
 
@@ -77,6 +81,9 @@ func newStore(w *World) *Store {
 }
 
 func (s *Store) micros() int64 { return s.w.clock().UnixMicro() }
+
+// progress stands for a revision, which also goes back with the disks.
+func (s *Store) progress() uint64 { return uint64(s.table.Header().Time) }
 
 func (s *Store) view() []health.Observation {
 	s.observer.Expect(s.w.clock(), s.table.Owners())
@@ -124,11 +131,13 @@ func (s *Store) elect() {
 	if s.history == s.fenced {
 		s.commit(fence(s.table, era, s.micros(), 0))
 	} else {
+		s.kept = s.progress()
 		s.commit(fence(s.table, era, s.micros(), s.history))
 	}
 	s.fenced = s.history
 	s.number++
-	cfg := lead.Config{Outage: s.w.Now - s.fell, Retention: 5 * time.Second, History: s.history}
+	cfg := lead.Config{Outage: s.w.Now - s.fell, Retention: 5 * time.Second, History: s.history, Kept: s.kept}
+	cfg.RollCall = s.callsRoll && s.table.Header().RollCallOwed
 	s.term = lead.New(s.w.clock(), s.table, cfg)
 	s.w.tell("the store has a leader")
 	s.w.upset(0)
@@ -221,7 +230,7 @@ func (s *Store) finish(leaderHeartbeat bool) {
 		return
 	}
 	for _, c := range s.clients {
-		beat := &clusterpb.LeaderHeartbeat{Term: s.number, History: s.history, TimeUs: s.micros(), ClusterVersion: s.table.Header().Version()}
+		beat := &clusterpb.LeaderHeartbeat{Term: s.number, Progress: s.progress(), History: s.history, TimeUs: s.micros(), ClusterVersion: s.table.Header().Version()}
 		c.served.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: beat}})
 	}
 }
@@ -251,6 +260,9 @@ type simShards struct {
 	clock          shards.Clock
 	clusterVersion uint32
 	history        uint64
+	// synced says that the present leader has answered the Sync. ServedBeat is the last heartbeat of one that did.
+	synced     bool
+	servedBeat *clusterpb.LeaderHeartbeat
 }
 
 func (s *Store) connect(c *simShards) *simShards {
@@ -271,6 +283,7 @@ func (c *simShards) dial() {
 	c.served, s.nextLeaderHeartbeat = far, 0
 	listen(far, func(m *clusterpb.ToStore) {
 		if m.GetSync() != nil && s.term == term {
+			term.Greet(peer, c.servedBeat)
 			term.Subscribe(peer, m, s.w.clock(), s.micros())
 		} else {
 			s.inbox = append(s.inbox, func() { term.Handle(peer, m) })
@@ -284,10 +297,13 @@ func (c *simShards) dial() {
 			c.history = m.GetLeaderHeartbeat().GetHistory()
 			c.heardLeader = s.w.Now
 			if c.leader != near {
-				c.leader = near
+				c.leader, c.synced = near, false
 				c.onLeader(0)
+			} else if c.synced {
+				c.servedBeat = m.GetLeaderHeartbeat()
 			}
 		case c.leader == near:
+			c.synced = c.synced || m.GetSynced() != nil
 			c.onMessage(0, m)
 		}
 	})

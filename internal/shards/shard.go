@@ -1,6 +1,7 @@
 package shards
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -44,9 +45,12 @@ type shard struct {
 	clock          Clock
 	clusterVersion atomic.Uint32
 
-	// delivery orders the callbacks, and guards term.
+	// delivery orders the callbacks, and guards the next three.
 	delivery sync.Mutex
 	term     uint64
+	// synced says that the present leader has answered the Sync. ServedBeat is the last heartbeat of an earlier one that did.
+	synced     bool
+	servedBeat *clusterpb.LeaderHeartbeat
 	// lastBeat is the newest heartbeat that was used, or nil.
 	lastBeat atomic.Pointer[clusterpb.LeaderHeartbeat]
 }
@@ -113,6 +117,8 @@ func send(conn *link.Conn, m *clusterpb.ToStore) {
 		conn.SendFor(kind.Append.GetRoom(), m, 0)
 	case *clusterpb.ToStore_Snapshot:
 		conn.SendFor(kind.Snapshot.GetRoom(), m, 0)
+	case *clusterpb.ToStore_Remains:
+		conn.SendFor(kind.Remains.GetLog().GetRoom(), m, 0)
 	case *clusterpb.ToStore_Release:
 		conn.SendFor(kind.Release.GetRoom(), m, 0)
 		conn.Hurry()
@@ -177,6 +183,7 @@ func (s *shard) receive(from *link.Conn, m *clusterpb.FromStore, tunnelled bool)
 		}
 		s.delivery.Lock()
 		defer s.delivery.Unlock()
+		s.synced = s.synced || m.GetSynced() != nil && s.leader.Load() == from
 		if (s.leader.Load() == from || m.GetPing() != nil) && s.set.cfg.OnMessage != nil {
 			s.set.cfg.OnMessage(s.index, m)
 		}
@@ -210,8 +217,11 @@ func (s *shard) heartbeat(from *link.Conn, beat *clusterpb.LeaderHeartbeat) bool
 		return true
 	}
 	s.term = beat.GetTerm()
+	if s.synced {
+		s.synced, s.servedBeat = false, last
+	}
 	if last.GetProgress() != 0 { // The new leader's copy of the shard's clock may be behind.
-		from.Send(&clusterpb.ToStore{TimeUs: s.reckoning(), Kind: &clusterpb.ToStore_LastLeaderHeartbeat{LastLeaderHeartbeat: last}})
+		from.Send(&clusterpb.ToStore{TimeUs: s.reckoning(), Kind: &clusterpb.ToStore_LastLeaderHeartbeat{LastLeaderHeartbeat: cmp.Or(s.servedBeat, &clusterpb.LeaderHeartbeat{})}})
 	}
 	s.leader.Store(from)
 	s.calls.redirect(from, s.term)

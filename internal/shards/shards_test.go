@@ -148,9 +148,12 @@ func TestANewLeaderIsToldOfTheLastHeartbeatAndTheClock(t *testing.T) {
 	play(t, func(t *testing.T, s *script) {
 		conn := s.accept(0)
 		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: 1, Progress: 7, TimeUs: 1e9}}})
-		leaderHeartbeat(conn, 5)
-		if m := s.receive(conn); m.GetLastLeaderHeartbeat().GetTerm() != 1 || m.GetLastLeaderHeartbeat().GetProgress() != 7 || m.GetTimeUs() == 0 {
-			t.Errorf("it was told %v", m)
+		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Synced{Synced: &clusterpb.Synced{}}})
+		for _, term := range []uint64{5, 6} { // The first of these answers no Sync.
+			conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: term, Progress: 9, TimeUs: 1e9}}})
+			if m := s.receive(conn); m.GetLastLeaderHeartbeat().GetTerm() != 1 || m.GetLastLeaderHeartbeat().GetProgress() != 7 || m.GetTimeUs() == 0 {
+				t.Errorf("the leader of term %d was told %v", term, m)
+			}
 		}
 	})
 }

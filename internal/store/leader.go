@@ -158,7 +158,7 @@ func (l *leader) fence(ctx context.Context) error {
 		if err := l.apply(batch); err != nil {
 			return err
 		}
-		cfg := lead.Config{Number: l.progress(), Retention: l.cfg.retention, Describe: l.describe}
+		cfg := lead.Config{Number: l.progress(), Retention: l.cfg.retention, Describe: l.describe, RollCall: l.table.Header().RollCallOwed}
 		now = time.Now()
 		if l.table.Len() > 0 {
 			cfg.Outage = now.Sub(l.clock.when(previous.Time))
@@ -167,7 +167,7 @@ func (l *leader) fence(ctx context.Context) error {
 			cfg.Compared = now
 		}
 		cfg.Store, cfg.History = l.member.History()
-		cfg.Kept = progressOf(l.table.Header().Era, l.member.Kept())
+		cfg.Kept = l.member.Kept()
 		l.term = lead.New(now, l.table, cfg)
 		if restarted {
 			l.term.Placer.Health.Guard(now)
@@ -197,10 +197,8 @@ func (r *replica) beginsHistory() bool { return uint64(r.batchlog.Revision()) <=
 
 // progress numbers the last batch. It rises with every batch and every era.
 func (r *replica) progress() uint64 {
-	return progressOf(r.table.Header().Era, uint64(r.batchlog.Revision()))
+	return uint64(r.table.Header().Era)<<32 + uint64(r.batchlog.Revision())
 }
-
-func progressOf(era uint32, revision uint64) uint64 { return uint64(era)<<32 + revision }
 
 // startRound runs a round up to its commit, if it needs one. A round that an alarm starts in a
 // full pipeline only judges workers, so that the last place stays free until there is a verdict.

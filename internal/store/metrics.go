@@ -36,6 +36,7 @@ var (
 	commitBytes    = counter("commit_bytes_total", "Bytes of batches committed.")
 	fenced         = counter("writes_fenced_total", "Writes refused for a stale epoch.")
 	roomsRefused   = counter("rooms_refused_total", "New rooms refused because the fleet or the store was full.")
+	takenBack      = counter("rooms_taken_back_total", "Rooms that their owners handed back after the log had lost some of them.")
 	pushBacks      = counter("push_backs_total", "Times that a link had to wait for a full queue.")
 	linksRefused   = counter("links_refused_total", "Links refused for their role, their shard or a forbidden message.")
 
@@ -73,8 +74,12 @@ func recordRound(r *lead.Report, size int, commit, send time.Duration) {
 	standbysSent.Add(float64(r.StandbysSent))
 	standbysUsed.Add(float64(r.StandbysUsed))
 	readsRefused.Add(float64(r.ReadsRefused))
+	takenBack.Add(float64(r.TakenBack))
 
 	recordPlan(r, commit, send)
+	for _, room := range r.Unreturned {
+		slog.Error("the log has lost some of a room, and its owner has not handed it back", "room", room)
+	}
 	for _, room := range r.Oversized {
 		slog.Error("a room's log is full, so the room is claimed again, to be trimmed as it loads", "room", room)
 	}

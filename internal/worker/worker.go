@@ -171,6 +171,12 @@ func (w *Worker) FromStore(shard int, m *clusterpb.FromStore) {
 		if o := w.Owner(kind.Revoke.Room, kind.Revoke.Epoch); o != nil {
 			o.Revoke(kind.Revoke)
 		}
+	case *clusterpb.FromStore_Recall:
+		if o := w.Owner(kind.Recall.Room, kind.Recall.Epoch); o != nil {
+			o.Recall()
+		} else {
+			w.Store.Send(shard, owner.NoRemains(kind.Recall.Room))
+		}
 	case *clusterpb.FromStore_Acks:
 		w.PaceResends(shard, true)
 		for _, ack := range kind.Acks.Acks {

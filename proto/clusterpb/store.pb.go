@@ -78,7 +78,7 @@ func (x Release_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Release_Reason.Descriptor instead.
 func (Release_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{28, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type Reply_Failure int32
@@ -151,7 +151,7 @@ func (x Reply_Failure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Failure.Descriptor instead.
 func (Reply_Failure) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{41, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{42, 0}
 }
 
 type ToStore struct {
@@ -186,6 +186,7 @@ type ToStore struct {
 	//	*ToStore_ReadHistory
 	//	*ToStore_LoadReport
 	//	*ToStore_Vacancy
+	//	*ToStore_Remains
 	//	*ToStore_Locate
 	//	*ToStore_Read
 	//	*ToStore_Inspect
@@ -414,6 +415,15 @@ func (x *ToStore) GetVacancy() string {
 	return ""
 }
 
+func (x *ToStore) GetRemains() *Remains {
+	if x != nil {
+		if x, ok := x.Kind.(*ToStore_Remains); ok {
+			return x.Remains
+		}
+	}
+	return nil
+}
+
 func (x *ToStore) GetLocate() *Locate {
 	if x != nil {
 		if x, ok := x.Kind.(*ToStore_Locate); ok {
@@ -538,7 +548,7 @@ type ToStore_Release struct {
 }
 
 type ToStore_LastLeaderHeartbeat struct {
-	// The last that the sender had from an earlier leader. It precedes the Sync, and comes with the shard's
+	// The last that the sender had from a leader that answered its Sync. It precedes the Sync, and comes with the shard's
 	// clock. For a worker whose Holdings have no position, it also shows whether the log has gone back.
 	LastLeaderHeartbeat *LeaderHeartbeat `protobuf:"bytes,13,opt,name=last_leader_heartbeat,json=lastLeaderHeartbeat,proto3,oneof"`
 }
@@ -562,6 +572,10 @@ type ToStore_LoadReport struct {
 type ToStore_Vacancy struct {
 	// Names a room that has a recording with no recorder. Its owner repeats this for as long as that lasts.
 	Vacancy string `protobuf:"bytes,160,opt,name=vacancy,proto3,oneof"`
+}
+
+type ToStore_Remains struct {
+	Remains *Remains `protobuf:"bytes,200,opt,name=remains,proto3,oneof"`
 }
 
 type ToStore_Locate struct {
@@ -631,6 +645,8 @@ func (*ToStore_ReadHistory) isToStore_Kind() {}
 func (*ToStore_LoadReport) isToStore_Kind() {}
 
 func (*ToStore_Vacancy) isToStore_Kind() {}
+
+func (*ToStore_Remains) isToStore_Kind() {}
 
 func (*ToStore_Locate) isToStore_Kind() {}
 
@@ -747,6 +763,7 @@ type FromStore struct {
 	//	*FromStore_Standing
 	//	*FromStore_Standbys
 	//	*FromStore_ShardList
+	//	*FromStore_Recall
 	Kind isFromStore_Kind `protobuf_oneof:"kind"`
 	// With a keepalive.
 	Node *NodeState `protobuf:"bytes,11,opt,name=node,proto3" json:"node,omitempty"`
@@ -955,6 +972,15 @@ func (x *FromStore) GetShardList() *logpb.ShardList {
 	return nil
 }
 
+func (x *FromStore) GetRecall() *Holding {
+	if x != nil {
+		if x, ok := x.Kind.(*FromStore_Recall); ok {
+			return x.Recall
+		}
+	}
+	return nil
+}
+
 func (x *FromStore) GetNode() *NodeState {
 	if x != nil {
 		return x.Node
@@ -1048,6 +1074,11 @@ type FromStore_ShardList struct {
 	ShardList *logpb.ShardList `protobuf:"bytes,100,opt,name=shard_list,json=shardList,proto3,oneof"`
 }
 
+type FromStore_Recall struct {
+	// To a worker: the log lacks some of what it has listed in its Sync. It answers with Remains.
+	Recall *Holding `protobuf:"bytes,200,opt,name=recall,proto3,oneof"`
+}
+
 func (*FromStore_LeaderHeartbeat) isFromStore_Kind() {}
 
 func (*FromStore_Assign) isFromStore_Kind() {}
@@ -1083,6 +1114,8 @@ func (*FromStore_Standing) isFromStore_Kind() {}
 func (*FromStore_Standbys) isFromStore_Kind() {}
 
 func (*FromStore_ShardList) isFromStore_Kind() {}
+
+func (*FromStore_Recall) isFromStore_Kind() {}
 
 // Standing is what a shard's leader makes of a worker or a gateway. It follows a Sync and each change, and holds until the next.
 type Standing struct {
@@ -2028,6 +2061,94 @@ func (*Synced) Descriptor() ([]byte, []int) {
 	return file_clusterpb_store_proto_rawDescGZIP(), []int{13}
 }
 
+// Remains is an owner's copy of a room, which takes the place of a log that has gone back. From version 6.
+type Remains struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its snapshot is of its last position. It has only the room's name if the worker no longer runs that.
+	Log *logpb.Log `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	// As in Append.
+	Participants uint32 `protobuf:"varint,2,opt,name=participants,proto3" json:"participants,omitempty"`
+	Version      uint32 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Ended        bool   `protobuf:"varint,4,opt,name=ended,proto3" json:"ended,omitempty"`
+	ExpectedSize uint32 `protobuf:"varint,5,opt,name=expected_size,json=expectedSize,proto3" json:"expected_size,omitempty"`
+	// Unset if the room is not saved.
+	Saved         *logpb.Saved `protobuf:"bytes,6,opt,name=saved,proto3" json:"saved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remains) Reset() {
+	*x = Remains{}
+	mi := &file_clusterpb_store_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remains) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remains) ProtoMessage() {}
+
+func (x *Remains) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remains.ProtoReflect.Descriptor instead.
+func (*Remains) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Remains) GetLog() *logpb.Log {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+func (x *Remains) GetParticipants() uint32 {
+	if x != nil {
+		return x.Participants
+	}
+	return 0
+}
+
+func (x *Remains) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Remains) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
+func (x *Remains) GetExpectedSize() uint32 {
+	if x != nil {
+		return x.ExpectedSize
+	}
+	return 0
+}
+
+func (x *Remains) GetSaved() *logpb.Saved {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
+}
+
 // Assign tells a worker to run a room, under log.claim.
 type Assign struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2055,7 +2176,7 @@ type Assign struct {
 
 func (x *Assign) Reset() {
 	*x = Assign{}
-	mi := &file_clusterpb_store_proto_msgTypes[14]
+	mi := &file_clusterpb_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2188,7 @@ func (x *Assign) String() string {
 func (*Assign) ProtoMessage() {}
 
 func (x *Assign) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[14]
+	mi := &file_clusterpb_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2201,7 @@ func (x *Assign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assign.ProtoReflect.Descriptor instead.
 func (*Assign) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Assign) GetLog() *logpb.Log {
@@ -2163,7 +2284,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_clusterpb_store_proto_msgTypes[15]
+	mi := &file_clusterpb_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2296,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[15]
+	mi := &file_clusterpb_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2309,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Prepare) GetLog() *logpb.Log {
@@ -2255,7 +2376,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_clusterpb_store_proto_msgTypes[16]
+	mi := &file_clusterpb_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2388,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[16]
+	mi := &file_clusterpb_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2401,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Kept) GetFirst() uint64 {
@@ -2326,7 +2447,7 @@ type Standbys struct {
 
 func (x *Standbys) Reset() {
 	*x = Standbys{}
-	mi := &file_clusterpb_store_proto_msgTypes[17]
+	mi := &file_clusterpb_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2459,7 @@ func (x *Standbys) String() string {
 func (*Standbys) ProtoMessage() {}
 
 func (x *Standbys) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[17]
+	mi := &file_clusterpb_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2472,7 @@ func (x *Standbys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standbys.ProtoReflect.Descriptor instead.
 func (*Standbys) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Standbys) GetRooms() []*Standby {
@@ -2384,7 +2505,7 @@ type Standby struct {
 
 func (x *Standby) Reset() {
 	*x = Standby{}
-	mi := &file_clusterpb_store_proto_msgTypes[18]
+	mi := &file_clusterpb_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2517,7 @@ func (x *Standby) String() string {
 func (*Standby) ProtoMessage() {}
 
 func (x *Standby) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[18]
+	mi := &file_clusterpb_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2530,7 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standby.ProtoReflect.Descriptor instead.
 func (*Standby) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Standby) GetRoom() string {
@@ -2452,7 +2573,7 @@ type Reload struct {
 
 func (x *Reload) Reset() {
 	*x = Reload{}
-	mi := &file_clusterpb_store_proto_msgTypes[19]
+	mi := &file_clusterpb_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2585,7 @@ func (x *Reload) String() string {
 func (*Reload) ProtoMessage() {}
 
 func (x *Reload) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[19]
+	mi := &file_clusterpb_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2598,7 @@ func (x *Reload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reload.ProtoReflect.Descriptor instead.
 func (*Reload) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Reload) GetRoom() string {
@@ -2507,7 +2628,7 @@ type ReadHistory struct {
 
 func (x *ReadHistory) Reset() {
 	*x = ReadHistory{}
-	mi := &file_clusterpb_store_proto_msgTypes[20]
+	mi := &file_clusterpb_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2640,7 @@ func (x *ReadHistory) String() string {
 func (*ReadHistory) ProtoMessage() {}
 
 func (x *ReadHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[20]
+	mi := &file_clusterpb_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2653,7 @@ func (x *ReadHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHistory.ProtoReflect.Descriptor instead.
 func (*ReadHistory) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadHistory) GetRoom() string {
@@ -2573,7 +2694,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_clusterpb_store_proto_msgTypes[21]
+	mi := &file_clusterpb_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2706,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[21]
+	mi := &file_clusterpb_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2719,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *History) GetRoom() string {
@@ -2649,7 +2770,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_clusterpb_store_proto_msgTypes[22]
+	mi := &file_clusterpb_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2661,7 +2782,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[22]
+	mi := &file_clusterpb_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2674,7 +2795,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Prepared) GetRoom() string {
@@ -2716,7 +2837,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_clusterpb_store_proto_msgTypes[23]
+	mi := &file_clusterpb_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2728,7 +2849,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[23]
+	mi := &file_clusterpb_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2741,7 +2862,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Revoke) GetRoom() string {
@@ -2807,7 +2928,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_clusterpb_store_proto_msgTypes[24]
+	mi := &file_clusterpb_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2819,7 +2940,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[24]
+	mi := &file_clusterpb_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2832,7 +2953,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Append) GetRoom() string {
@@ -2921,7 +3042,7 @@ type Acks struct {
 
 func (x *Acks) Reset() {
 	*x = Acks{}
-	mi := &file_clusterpb_store_proto_msgTypes[25]
+	mi := &file_clusterpb_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2933,7 +3054,7 @@ func (x *Acks) String() string {
 func (*Acks) ProtoMessage() {}
 
 func (x *Acks) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[25]
+	mi := &file_clusterpb_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2946,7 +3067,7 @@ func (x *Acks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acks.ProtoReflect.Descriptor instead.
 func (*Acks) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{25}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Acks) GetAcks() []*Ack {
@@ -2968,7 +3089,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3101,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3114,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Ack) GetRoom() string {
@@ -3032,7 +3153,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_clusterpb_store_proto_msgTypes[27]
+	mi := &file_clusterpb_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3165,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[27]
+	mi := &file_clusterpb_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3178,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{27}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Snapshot) GetRoom() string {
@@ -3109,7 +3230,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_clusterpb_store_proto_msgTypes[28]
+	mi := &file_clusterpb_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3242,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[28]
+	mi := &file_clusterpb_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3255,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{28}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Release) GetRoom() string {
@@ -3194,7 +3315,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_clusterpb_store_proto_msgTypes[29]
+	mi := &file_clusterpb_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3206,7 +3327,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[29]
+	mi := &file_clusterpb_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3219,7 +3340,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{29}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Directory) GetWorkers() []*logpb.Worker {
@@ -3312,7 +3433,7 @@ type Ownership struct {
 
 func (x *Ownership) Reset() {
 	*x = Ownership{}
-	mi := &file_clusterpb_store_proto_msgTypes[30]
+	mi := &file_clusterpb_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3324,7 +3445,7 @@ func (x *Ownership) String() string {
 func (*Ownership) ProtoMessage() {}
 
 func (x *Ownership) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[30]
+	mi := &file_clusterpb_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3337,7 +3458,7 @@ func (x *Ownership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ownership.ProtoReflect.Descriptor instead.
 func (*Ownership) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{30}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Ownership) GetRoom() string {
@@ -3389,7 +3510,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_clusterpb_store_proto_msgTypes[31]
+	mi := &file_clusterpb_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3401,7 +3522,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[31]
+	mi := &file_clusterpb_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3414,7 +3535,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{31}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Locate) GetRoom() string {
@@ -3495,7 +3616,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_clusterpb_store_proto_msgTypes[32]
+	mi := &file_clusterpb_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3507,7 +3628,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[32]
+	mi := &file_clusterpb_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3520,7 +3641,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{32}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Read) GetRoom() string {
@@ -3565,7 +3686,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_clusterpb_store_proto_msgTypes[33]
+	mi := &file_clusterpb_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3577,7 +3698,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[33]
+	mi := &file_clusterpb_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3590,7 +3711,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{33}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Inspect) GetWithRooms() bool {
@@ -3629,7 +3750,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_clusterpb_store_proto_msgTypes[34]
+	mi := &file_clusterpb_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3641,7 +3762,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[34]
+	mi := &file_clusterpb_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3654,7 +3775,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{34}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Drain) GetWorker() uint64 {
@@ -3693,7 +3814,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_clusterpb_store_proto_msgTypes[35]
+	mi := &file_clusterpb_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3705,7 +3826,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[35]
+	mi := &file_clusterpb_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3718,7 +3839,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{35}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{36}
 }
 
 // FinishUpgrade commits the shard to its leader's version, unless an older server still runs.
@@ -3730,7 +3851,7 @@ type FinishUpgrade struct {
 
 func (x *FinishUpgrade) Reset() {
 	*x = FinishUpgrade{}
-	mi := &file_clusterpb_store_proto_msgTypes[36]
+	mi := &file_clusterpb_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3742,7 +3863,7 @@ func (x *FinishUpgrade) String() string {
 func (*FinishUpgrade) ProtoMessage() {}
 
 func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[36]
+	mi := &file_clusterpb_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3755,7 +3876,7 @@ func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
 func (*FinishUpgrade) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{36}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{37}
 }
 
 // SealShard has a shard make no rooms while the list of shards is being changed. It is refused unless the shard has none.
@@ -3772,7 +3893,7 @@ type SealShard struct {
 
 func (x *SealShard) Reset() {
 	*x = SealShard{}
-	mi := &file_clusterpb_store_proto_msgTypes[37]
+	mi := &file_clusterpb_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3784,7 +3905,7 @@ func (x *SealShard) String() string {
 func (*SealShard) ProtoMessage() {}
 
 func (x *SealShard) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[37]
+	mi := &file_clusterpb_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3797,7 +3918,7 @@ func (x *SealShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealShard.ProtoReflect.Descriptor instead.
 func (*SealShard) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{37}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SealShard) GetSeal() uint64 {
@@ -3829,7 +3950,7 @@ type StartList struct {
 
 func (x *StartList) Reset() {
 	*x = StartList{}
-	mi := &file_clusterpb_store_proto_msgTypes[38]
+	mi := &file_clusterpb_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3841,7 +3962,7 @@ func (x *StartList) String() string {
 func (*StartList) ProtoMessage() {}
 
 func (x *StartList) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[38]
+	mi := &file_clusterpb_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3854,7 +3975,7 @@ func (x *StartList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartList.ProtoReflect.Descriptor instead.
 func (*StartList) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{38}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StartList) GetList() *logpb.ShardList {
@@ -3893,7 +4014,7 @@ type Clearance struct {
 
 func (x *Clearance) Reset() {
 	*x = Clearance{}
-	mi := &file_clusterpb_store_proto_msgTypes[39]
+	mi := &file_clusterpb_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3905,7 +4026,7 @@ func (x *Clearance) String() string {
 func (*Clearance) ProtoMessage() {}
 
 func (x *Clearance) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[39]
+	mi := &file_clusterpb_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3918,7 +4039,7 @@ func (x *Clearance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clearance.ProtoReflect.Descriptor instead.
 func (*Clearance) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{39}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Clearance) GetListVersion() uint64 {
@@ -3953,7 +4074,7 @@ type Yield struct {
 
 func (x *Yield) Reset() {
 	*x = Yield{}
-	mi := &file_clusterpb_store_proto_msgTypes[40]
+	mi := &file_clusterpb_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3965,7 +4086,7 @@ func (x *Yield) String() string {
 func (*Yield) ProtoMessage() {}
 
 func (x *Yield) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[40]
+	mi := &file_clusterpb_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3978,7 +4099,7 @@ func (x *Yield) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Yield.ProtoReflect.Descriptor instead.
 func (*Yield) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{40}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Yield) GetRoom() string {
@@ -4021,7 +4142,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_clusterpb_store_proto_msgTypes[41]
+	mi := &file_clusterpb_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4033,7 +4154,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[41]
+	mi := &file_clusterpb_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4046,7 +4167,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{41}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Reply) GetCall() uint64 {
@@ -4152,7 +4273,7 @@ type SavedRoom struct {
 
 func (x *SavedRoom) Reset() {
 	*x = SavedRoom{}
-	mi := &file_clusterpb_store_proto_msgTypes[42]
+	mi := &file_clusterpb_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4164,7 +4285,7 @@ func (x *SavedRoom) String() string {
 func (*SavedRoom) ProtoMessage() {}
 
 func (x *SavedRoom) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[42]
+	mi := &file_clusterpb_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4177,7 +4298,7 @@ func (x *SavedRoom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedRoom.ProtoReflect.Descriptor instead.
 func (*SavedRoom) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{42}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SavedRoom) GetRoom() string {
@@ -4215,7 +4336,7 @@ type ReplyPart struct {
 
 func (x *ReplyPart) Reset() {
 	*x = ReplyPart{}
-	mi := &file_clusterpb_store_proto_msgTypes[43]
+	mi := &file_clusterpb_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4227,7 +4348,7 @@ func (x *ReplyPart) String() string {
 func (*ReplyPart) ProtoMessage() {}
 
 func (x *ReplyPart) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[43]
+	mi := &file_clusterpb_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4240,7 +4361,7 @@ func (x *ReplyPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyPart.ProtoReflect.Descriptor instead.
 func (*ReplyPart) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{43}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReplyPart) GetCall() uint64 {
@@ -4302,7 +4423,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_clusterpb_store_proto_msgTypes[44]
+	mi := &file_clusterpb_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4314,7 +4435,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[44]
+	mi := &file_clusterpb_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4327,7 +4448,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{44}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Shard) GetLeader() string {
@@ -4464,7 +4585,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[45]
+	mi := &file_clusterpb_store_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4476,7 +4597,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[45]
+	mi := &file_clusterpb_store_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4489,7 +4610,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{45}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *WorkerStatus) GetHello() *Hello {
@@ -4576,7 +4697,7 @@ type RoomStatus struct {
 
 func (x *RoomStatus) Reset() {
 	*x = RoomStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[46]
+	mi := &file_clusterpb_store_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4588,7 +4709,7 @@ func (x *RoomStatus) String() string {
 func (*RoomStatus) ProtoMessage() {}
 
 func (x *RoomStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[46]
+	mi := &file_clusterpb_store_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4601,7 +4722,7 @@ func (x *RoomStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomStatus.ProtoReflect.Descriptor instead.
 func (*RoomStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{46}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RoomStatus) GetRoom() string {
@@ -4650,7 +4771,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[47]
+	mi := &file_clusterpb_store_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4662,7 +4783,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[47]
+	mi := &file_clusterpb_store_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4675,7 +4796,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{47}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -4703,7 +4824,7 @@ var File_clusterpb_store_proto protoreflect.FileDescriptor
 
 const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\xb2\f\n" +
+	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\xe9\f\n" +
 	"\aToStore\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x17\n" +
 	"\atime_us\x18\x11 \x01(\x03R\x06timeUs\x12\x10\n" +
@@ -4726,7 +4847,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\fread_history\x18\x13 \x01(\v2\x1c.lantern.cluster.ReadHistoryH\x00R\vreadHistory\x12>\n" +
 	"\vload_report\x18\x1e \x01(\v2\x1b.lantern.cluster.LoadReportH\x00R\n" +
 	"loadReport\x12\x1b\n" +
-	"\avacancy\x18\xa0\x01 \x01(\tH\x00R\avacancy\x121\n" +
+	"\avacancy\x18\xa0\x01 \x01(\tH\x00R\avacancy\x125\n" +
+	"\aremains\x18\xc8\x01 \x01(\v2\x18.lantern.cluster.RemainsH\x00R\aremains\x121\n" +
 	"\x06locate\x18\t \x01(\v2\x17.lantern.cluster.LocateH\x00R\x06locate\x12+\n" +
 	"\x04read\x18\n" +
 	" \x01(\v2\x15.lantern.cluster.ReadH\x00R\x04read\x124\n" +
@@ -4745,7 +4867,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05route\x18\x02 \x01(\x04R\x05route\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"expires_us\x18\x04 \x01(\x03R\texpiresUs\"\x87\b\n" +
+	"expires_us\x18\x04 \x01(\x03R\texpiresUs\"\xbc\b\n" +
 	"\tFromStore\x12M\n" +
 	"\x10leader_heartbeat\x18\x01 \x01(\v2 .lantern.cluster.LeaderHeartbeatH\x00R\x0fleaderHeartbeat\x121\n" +
 	"\x06assign\x18\x02 \x01(\v2\x17.lantern.cluster.AssignH\x00R\x06assign\x121\n" +
@@ -4767,7 +4889,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\bstanding\x18  \x01(\v2\x19.lantern.cluster.StandingH\x00R\bstanding\x127\n" +
 	"\bstandbys\x18! \x01(\v2\x19.lantern.cluster.StandbysH\x00R\bstandbys\x127\n" +
 	"\n" +
-	"shard_list\x18d \x01(\v2\x16.lantern.log.ShardListH\x00R\tshardList\x12.\n" +
+	"shard_list\x18d \x01(\v2\x16.lantern.log.ShardListH\x00R\tshardList\x123\n" +
+	"\x06recall\x18\xc8\x01 \x01(\v2\x18.lantern.cluster.HoldingH\x00R\x06recall\x12.\n" +
 	"\x04node\x18\v \x01(\v2\x1a.lantern.cluster.NodeStateR\x04node\x12'\n" +
 	"\x0frefuses_process\x18\f \x01(\bR\x0erefusesProcessB\x06\n" +
 	"\x04kindJ\x04\b\x0e\x10\x0f\"\xb3\x02\n" +
@@ -4850,7 +4973,14 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\bR\x05ended\x12\x1b\n" +
 	"\bposition\x18\x8c\x01 \x01(\x04R\bposition\"\b\n" +
-	"\x06Synced\"\x9b\x02\n" +
+	"\x06Synced\"\xd0\x01\n" +
+	"\aRemains\x12\"\n" +
+	"\x03log\x18\x01 \x01(\v2\x10.lantern.log.LogR\x03log\x12\"\n" +
+	"\fparticipants\x18\x02 \x01(\rR\fparticipants\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\rR\aversion\x12\x14\n" +
+	"\x05ended\x18\x04 \x01(\bR\x05ended\x12#\n" +
+	"\rexpected_size\x18\x05 \x01(\rR\fexpectedSize\x12(\n" +
+	"\x05saved\x18\x06 \x01(\v2\x12.lantern.log.SavedR\x05saved\"\x9b\x02\n" +
 	"\x06Assign\x12\"\n" +
 	"\x03log\x18\x01 \x01(\v2\x10.lantern.log.LogR\x03log\x12\x17\n" +
 	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\x12\x18\n" +
@@ -5095,7 +5225,7 @@ func file_clusterpb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_clusterpb_store_proto_goTypes = []any{
 	(Release_Reason)(0),     // 0: lantern.cluster.Release.Reason
 	(Reply_Failure)(0),      // 1: lantern.cluster.Reply.Failure
@@ -5113,147 +5243,152 @@ var file_clusterpb_store_proto_goTypes = []any{
 	(*DirectoryCursor)(nil), // 13: lantern.cluster.DirectoryCursor
 	(*Holding)(nil),         // 14: lantern.cluster.Holding
 	(*Synced)(nil),          // 15: lantern.cluster.Synced
-	(*Assign)(nil),          // 16: lantern.cluster.Assign
-	(*Prepare)(nil),         // 17: lantern.cluster.Prepare
-	(*Kept)(nil),            // 18: lantern.cluster.Kept
-	(*Standbys)(nil),        // 19: lantern.cluster.Standbys
-	(*Standby)(nil),         // 20: lantern.cluster.Standby
-	(*Reload)(nil),          // 21: lantern.cluster.Reload
-	(*ReadHistory)(nil),     // 22: lantern.cluster.ReadHistory
-	(*History)(nil),         // 23: lantern.cluster.History
-	(*Prepared)(nil),        // 24: lantern.cluster.Prepared
-	(*Revoke)(nil),          // 25: lantern.cluster.Revoke
-	(*Append)(nil),          // 26: lantern.cluster.Append
-	(*Acks)(nil),            // 27: lantern.cluster.Acks
-	(*Ack)(nil),             // 28: lantern.cluster.Ack
-	(*Snapshot)(nil),        // 29: lantern.cluster.Snapshot
-	(*Release)(nil),         // 30: lantern.cluster.Release
-	(*Directory)(nil),       // 31: lantern.cluster.Directory
-	(*Ownership)(nil),       // 32: lantern.cluster.Ownership
-	(*Locate)(nil),          // 33: lantern.cluster.Locate
-	(*Read)(nil),            // 34: lantern.cluster.Read
-	(*Inspect)(nil),         // 35: lantern.cluster.Inspect
-	(*Drain)(nil),           // 36: lantern.cluster.Drain
-	(*Cancel)(nil),          // 37: lantern.cluster.Cancel
-	(*FinishUpgrade)(nil),   // 38: lantern.cluster.FinishUpgrade
-	(*SealShard)(nil),       // 39: lantern.cluster.SealShard
-	(*StartList)(nil),       // 40: lantern.cluster.StartList
-	(*Clearance)(nil),       // 41: lantern.cluster.Clearance
-	(*Yield)(nil),           // 42: lantern.cluster.Yield
-	(*Reply)(nil),           // 43: lantern.cluster.Reply
-	(*SavedRoom)(nil),       // 44: lantern.cluster.SavedRoom
-	(*ReplyPart)(nil),       // 45: lantern.cluster.ReplyPart
-	(*Shard)(nil),           // 46: lantern.cluster.Shard
-	(*WorkerStatus)(nil),    // 47: lantern.cluster.WorkerStatus
-	(*RoomStatus)(nil),      // 48: lantern.cluster.RoomStatus
-	(*NodeStatus)(nil),      // 49: lantern.cluster.NodeStatus
-	(*Heartbeat)(nil),       // 50: lantern.cluster.Heartbeat
-	(*ReachReport)(nil),     // 51: lantern.cluster.ReachReport
-	(*SuspicionReport)(nil), // 52: lantern.cluster.SuspicionReport
-	(*Silence)(nil),         // 53: lantern.cluster.Silence
-	(*LoadReport)(nil),      // 54: lantern.cluster.LoadReport
-	(*Watch)(nil),           // 55: lantern.cluster.Watch
-	(*Ping)(nil),            // 56: lantern.cluster.Ping
-	(*Full)(nil),            // 57: lantern.cluster.Full
-	(*logpb.ShardList)(nil), // 58: lantern.log.ShardList
-	(*WitnessDuty)(nil),     // 59: lantern.cluster.WitnessDuty
-	(*logpb.Worker)(nil),    // 60: lantern.log.Worker
-	(*logpb.Log)(nil),       // 61: lantern.log.Log
-	(*logpb.Saving)(nil),    // 62: lantern.log.Saving
-	(*logpb.Record)(nil),    // 63: lantern.log.Record
-	(*logpb.Claim)(nil),     // 64: lantern.log.Claim
-	(*logpb.Timeline)(nil),  // 65: lantern.log.Timeline
-	(*logpb.Saved)(nil),     // 66: lantern.log.Saved
+	(*Remains)(nil),         // 16: lantern.cluster.Remains
+	(*Assign)(nil),          // 17: lantern.cluster.Assign
+	(*Prepare)(nil),         // 18: lantern.cluster.Prepare
+	(*Kept)(nil),            // 19: lantern.cluster.Kept
+	(*Standbys)(nil),        // 20: lantern.cluster.Standbys
+	(*Standby)(nil),         // 21: lantern.cluster.Standby
+	(*Reload)(nil),          // 22: lantern.cluster.Reload
+	(*ReadHistory)(nil),     // 23: lantern.cluster.ReadHistory
+	(*History)(nil),         // 24: lantern.cluster.History
+	(*Prepared)(nil),        // 25: lantern.cluster.Prepared
+	(*Revoke)(nil),          // 26: lantern.cluster.Revoke
+	(*Append)(nil),          // 27: lantern.cluster.Append
+	(*Acks)(nil),            // 28: lantern.cluster.Acks
+	(*Ack)(nil),             // 29: lantern.cluster.Ack
+	(*Snapshot)(nil),        // 30: lantern.cluster.Snapshot
+	(*Release)(nil),         // 31: lantern.cluster.Release
+	(*Directory)(nil),       // 32: lantern.cluster.Directory
+	(*Ownership)(nil),       // 33: lantern.cluster.Ownership
+	(*Locate)(nil),          // 34: lantern.cluster.Locate
+	(*Read)(nil),            // 35: lantern.cluster.Read
+	(*Inspect)(nil),         // 36: lantern.cluster.Inspect
+	(*Drain)(nil),           // 37: lantern.cluster.Drain
+	(*Cancel)(nil),          // 38: lantern.cluster.Cancel
+	(*FinishUpgrade)(nil),   // 39: lantern.cluster.FinishUpgrade
+	(*SealShard)(nil),       // 40: lantern.cluster.SealShard
+	(*StartList)(nil),       // 41: lantern.cluster.StartList
+	(*Clearance)(nil),       // 42: lantern.cluster.Clearance
+	(*Yield)(nil),           // 43: lantern.cluster.Yield
+	(*Reply)(nil),           // 44: lantern.cluster.Reply
+	(*SavedRoom)(nil),       // 45: lantern.cluster.SavedRoom
+	(*ReplyPart)(nil),       // 46: lantern.cluster.ReplyPart
+	(*Shard)(nil),           // 47: lantern.cluster.Shard
+	(*WorkerStatus)(nil),    // 48: lantern.cluster.WorkerStatus
+	(*RoomStatus)(nil),      // 49: lantern.cluster.RoomStatus
+	(*NodeStatus)(nil),      // 50: lantern.cluster.NodeStatus
+	(*Heartbeat)(nil),       // 51: lantern.cluster.Heartbeat
+	(*ReachReport)(nil),     // 52: lantern.cluster.ReachReport
+	(*SuspicionReport)(nil), // 53: lantern.cluster.SuspicionReport
+	(*Silence)(nil),         // 54: lantern.cluster.Silence
+	(*LoadReport)(nil),      // 55: lantern.cluster.LoadReport
+	(*Watch)(nil),           // 56: lantern.cluster.Watch
+	(*Ping)(nil),            // 57: lantern.cluster.Ping
+	(*Full)(nil),            // 58: lantern.cluster.Full
+	(*logpb.ShardList)(nil), // 59: lantern.log.ShardList
+	(*WitnessDuty)(nil),     // 60: lantern.cluster.WitnessDuty
+	(*logpb.Worker)(nil),    // 61: lantern.log.Worker
+	(*logpb.Log)(nil),       // 62: lantern.log.Log
+	(*logpb.Saved)(nil),     // 63: lantern.log.Saved
+	(*logpb.Saving)(nil),    // 64: lantern.log.Saving
+	(*logpb.Record)(nil),    // 65: lantern.log.Record
+	(*logpb.Claim)(nil),     // 66: lantern.log.Claim
+	(*logpb.Timeline)(nil),  // 67: lantern.log.Timeline
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
 	3,  // 0: lantern.cluster.ToStore.attempt:type_name -> lantern.cluster.Attempt
-	41, // 1: lantern.cluster.ToStore.clearance:type_name -> lantern.cluster.Clearance
+	42, // 1: lantern.cluster.ToStore.clearance:type_name -> lantern.cluster.Clearance
 	9,  // 2: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
-	50, // 3: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
-	51, // 4: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
-	52, // 5: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
-	53, // 6: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
+	51, // 3: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
+	52, // 4: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
+	53, // 5: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
+	54, // 6: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
 	12, // 7: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
-	26, // 8: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
-	29, // 9: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
-	30, // 10: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
+	27, // 8: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
+	30, // 9: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
+	31, // 10: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
 	10, // 11: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	24, // 12: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
-	21, // 13: lantern.cluster.ToStore.reload:type_name -> lantern.cluster.Reload
-	22, // 14: lantern.cluster.ToStore.read_history:type_name -> lantern.cluster.ReadHistory
-	54, // 15: lantern.cluster.ToStore.load_report:type_name -> lantern.cluster.LoadReport
-	33, // 16: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
-	34, // 17: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
-	35, // 18: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
-	36, // 19: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
-	37, // 20: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
-	38, // 21: lantern.cluster.ToStore.finish_upgrade:type_name -> lantern.cluster.FinishUpgrade
-	39, // 22: lantern.cluster.ToStore.seal_shard:type_name -> lantern.cluster.SealShard
-	40, // 23: lantern.cluster.ToStore.start_list:type_name -> lantern.cluster.StartList
-	42, // 24: lantern.cluster.ToStore.yield:type_name -> lantern.cluster.Yield
-	10, // 25: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	16, // 26: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
-	25, // 27: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
-	27, // 28: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
-	31, // 29: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
-	43, // 30: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
-	15, // 31: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
-	45, // 32: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
-	17, // 33: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
-	23, // 34: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
-	55, // 35: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
-	56, // 36: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
-	57, // 37: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
-	5,  // 38: lantern.cluster.FromStore.standing:type_name -> lantern.cluster.Standing
-	19, // 39: lantern.cluster.FromStore.standbys:type_name -> lantern.cluster.Standbys
-	58, // 40: lantern.cluster.FromStore.shard_list:type_name -> lantern.log.ShardList
-	7,  // 41: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
-	6,  // 42: lantern.cluster.Standing.shortage:type_name -> lantern.cluster.Shortage
-	59, // 43: lantern.cluster.Standing.duty:type_name -> lantern.cluster.WitnessDuty
-	8,  // 44: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
-	60, // 45: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
-	60, // 46: lantern.cluster.Ticket.owner:type_name -> lantern.log.Worker
-	10, // 47: lantern.cluster.Ticket.commit:type_name -> lantern.cluster.LeaderHeartbeat
-	14, // 48: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
-	13, // 49: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
-	24, // 50: lantern.cluster.Sync.prepared:type_name -> lantern.cluster.Prepared
-	61, // 51: lantern.cluster.Assign.log:type_name -> lantern.log.Log
-	18, // 52: lantern.cluster.Assign.kept:type_name -> lantern.cluster.Kept
-	62, // 53: lantern.cluster.Assign.saving:type_name -> lantern.log.Saving
-	61, // 54: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
-	18, // 55: lantern.cluster.Prepare.kept:type_name -> lantern.cluster.Kept
-	20, // 56: lantern.cluster.Standbys.rooms:type_name -> lantern.cluster.Standby
-	60, // 57: lantern.cluster.Standby.owner:type_name -> lantern.log.Worker
-	60, // 58: lantern.cluster.Standby.standby:type_name -> lantern.log.Worker
-	63, // 59: lantern.cluster.History.records:type_name -> lantern.log.Record
-	64, // 60: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
-	62, // 61: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
-	28, // 62: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
-	0,  // 63: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
-	65, // 64: lantern.cluster.Release.timeline:type_name -> lantern.log.Timeline
-	60, // 65: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
-	32, // 66: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
-	58, // 67: lantern.cluster.StartList.list:type_name -> lantern.log.ShardList
-	1,  // 68: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	64, // 69: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	61, // 70: lantern.cluster.Reply.log:type_name -> lantern.log.Log
-	46, // 71: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
-	44, // 72: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
-	41, // 73: lantern.cluster.Reply.clearance:type_name -> lantern.cluster.Clearance
-	66, // 74: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
-	47, // 75: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
-	48, // 76: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	49, // 77: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
-	58, // 78: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
-	44, // 79: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
-	9,  // 80: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	50, // 81: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	64, // 82: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	25, // 12: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
+	22, // 13: lantern.cluster.ToStore.reload:type_name -> lantern.cluster.Reload
+	23, // 14: lantern.cluster.ToStore.read_history:type_name -> lantern.cluster.ReadHistory
+	55, // 15: lantern.cluster.ToStore.load_report:type_name -> lantern.cluster.LoadReport
+	16, // 16: lantern.cluster.ToStore.remains:type_name -> lantern.cluster.Remains
+	34, // 17: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
+	35, // 18: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
+	36, // 19: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
+	37, // 20: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
+	38, // 21: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
+	39, // 22: lantern.cluster.ToStore.finish_upgrade:type_name -> lantern.cluster.FinishUpgrade
+	40, // 23: lantern.cluster.ToStore.seal_shard:type_name -> lantern.cluster.SealShard
+	41, // 24: lantern.cluster.ToStore.start_list:type_name -> lantern.cluster.StartList
+	43, // 25: lantern.cluster.ToStore.yield:type_name -> lantern.cluster.Yield
+	10, // 26: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	17, // 27: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
+	26, // 28: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
+	28, // 29: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
+	32, // 30: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
+	44, // 31: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
+	15, // 32: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
+	46, // 33: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
+	18, // 34: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
+	24, // 35: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
+	56, // 36: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
+	57, // 37: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
+	58, // 38: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
+	5,  // 39: lantern.cluster.FromStore.standing:type_name -> lantern.cluster.Standing
+	20, // 40: lantern.cluster.FromStore.standbys:type_name -> lantern.cluster.Standbys
+	59, // 41: lantern.cluster.FromStore.shard_list:type_name -> lantern.log.ShardList
+	14, // 42: lantern.cluster.FromStore.recall:type_name -> lantern.cluster.Holding
+	7,  // 43: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
+	6,  // 44: lantern.cluster.Standing.shortage:type_name -> lantern.cluster.Shortage
+	60, // 45: lantern.cluster.Standing.duty:type_name -> lantern.cluster.WitnessDuty
+	8,  // 46: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
+	61, // 47: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
+	61, // 48: lantern.cluster.Ticket.owner:type_name -> lantern.log.Worker
+	10, // 49: lantern.cluster.Ticket.commit:type_name -> lantern.cluster.LeaderHeartbeat
+	14, // 50: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
+	13, // 51: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
+	25, // 52: lantern.cluster.Sync.prepared:type_name -> lantern.cluster.Prepared
+	62, // 53: lantern.cluster.Remains.log:type_name -> lantern.log.Log
+	63, // 54: lantern.cluster.Remains.saved:type_name -> lantern.log.Saved
+	62, // 55: lantern.cluster.Assign.log:type_name -> lantern.log.Log
+	19, // 56: lantern.cluster.Assign.kept:type_name -> lantern.cluster.Kept
+	64, // 57: lantern.cluster.Assign.saving:type_name -> lantern.log.Saving
+	62, // 58: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
+	19, // 59: lantern.cluster.Prepare.kept:type_name -> lantern.cluster.Kept
+	21, // 60: lantern.cluster.Standbys.rooms:type_name -> lantern.cluster.Standby
+	61, // 61: lantern.cluster.Standby.owner:type_name -> lantern.log.Worker
+	61, // 62: lantern.cluster.Standby.standby:type_name -> lantern.log.Worker
+	65, // 63: lantern.cluster.History.records:type_name -> lantern.log.Record
+	66, // 64: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
+	64, // 65: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
+	29, // 66: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
+	0,  // 67: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
+	67, // 68: lantern.cluster.Release.timeline:type_name -> lantern.log.Timeline
+	61, // 69: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
+	33, // 70: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
+	59, // 71: lantern.cluster.StartList.list:type_name -> lantern.log.ShardList
+	1,  // 72: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
+	66, // 73: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	62, // 74: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	47, // 75: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
+	45, // 76: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
+	42, // 77: lantern.cluster.Reply.clearance:type_name -> lantern.cluster.Clearance
+	63, // 78: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
+	48, // 79: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
+	49, // 80: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
+	50, // 81: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	59, // 82: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
+	45, // 83: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
+	9,  // 84: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	51, // 85: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	66, // 86: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	87, // [87:87] is the sub-list for method output_type
+	87, // [87:87] is the sub-list for method input_type
+	87, // [87:87] is the sub-list for extension type_name
+	87, // [87:87] is the sub-list for extension extendee
+	0,  // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -5278,6 +5413,7 @@ func file_clusterpb_store_proto_init() {
 		(*ToStore_ReadHistory)(nil),
 		(*ToStore_LoadReport)(nil),
 		(*ToStore_Vacancy)(nil),
+		(*ToStore_Remains)(nil),
 		(*ToStore_Locate)(nil),
 		(*ToStore_Read)(nil),
 		(*ToStore_Inspect)(nil),
@@ -5307,16 +5443,17 @@ func file_clusterpb_store_proto_init() {
 		(*FromStore_Standing)(nil),
 		(*FromStore_Standbys)(nil),
 		(*FromStore_ShardList)(nil),
+		(*FromStore_Recall)(nil),
 	}
-	file_clusterpb_store_proto_msgTypes[24].OneofWrappers = []any{}
-	file_clusterpb_store_proto_msgTypes[33].OneofWrappers = []any{}
+	file_clusterpb_store_proto_msgTypes[25].OneofWrappers = []any{}
+	file_clusterpb_store_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_store_proto_rawDesc), len(file_clusterpb_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

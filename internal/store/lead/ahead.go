@@ -9,9 +9,19 @@ import (
 // If the nodes' disks have gone back, a worker or a client may know more of a room than its log does.
 // That room alone is then claimed again. The new claim leaps over the epochs that were lost.
 
-// Greet takes the last heartbeat that a peer had from an earlier leader.
+// Greet takes the last heartbeat that a peer had from a leader that served it.
 func (t *Term) Greet(from *Peer, heard *clusterpb.LeaderHeartbeat) {
-	from.heardLost = from.heardLost || heard.GetHistory() != t.cfg.History && heard.GetProgress() > t.cfg.Kept
+	lost := heard.GetHistory() != t.cfg.History && revisionOf(heard) > t.cfg.Kept
+	from.heardLost = from.heardLost || lost
+	if t.roll != nil {
+		t.roll.loss = t.roll.loss || lost
+		t.roll.remembered = t.roll.remembered || heard.GetProgress() != 0
+	}
+}
+
+// revisionOf returns the last revision of the log that a heartbeat tells of.
+func revisionOf(beat *clusterpb.LeaderHeartbeat) uint64 {
+	return beat.GetProgress() - uint64(beat.GetEra())<<32
 }
 
 // isAhead reports whether a worker has been told of a claim or a record that a room's log lacks.

@@ -50,7 +50,14 @@ func (t *Term) announce(r *round, clock int64) {
 // as it is in a message that comes late. What the sender must give up is not, so that
 // waits for the next round's commit.
 func (t *Term) Subscribe(from *Peer, m *clusterpb.ToStore, now time.Time, clock int64) {
-	from.heard, from.told = now, nil
+	from.heard = now
+	if !t.hold(from, m) {
+		t.subscribe(from, m, clock)
+	}
+}
+
+func (t *Term) subscribe(from *Peer, m *clusterpb.ToStore, clock int64) {
+	from.told = nil
 	c, cursor := call{from: from, request: m}, m.GetSync().GetDirectory()
 	switch {
 	case from.Hello.GetWorker() != nil:

@@ -35,12 +35,14 @@ type Config struct {
 	Retention time.Duration
 	// Store is the store's id, and History its history, which claims name.
 	Store, History uint64
-	// Kept is the progress, as in heartbeats, of the last batch from before that history.
+	// Kept is the revision of the last batch from before that history.
 	Kept uint64
 	// Describe returns what Inspect says of the shard's nodes.
 	Describe func() *clusterpb.Shard
 	// Compared is when the nodes compared their logs, if this is the first term since. Their list of shards may be an old one.
 	Compared time.Time
+	// RollCall has the term begin with one.
+	RollCall bool
 }
 
 // Term is one leader's service from one fence to the next. It is not safe for
@@ -61,6 +63,10 @@ type Term struct {
 	notice    lossNotice
 	// full holds the epochs whose logs have refused an append, oldest first.
 	full []fullLog
+
+	// roll is nil once the roll call is over. Held has the requests that have waited for it, oldest first.
+	roll *rollCall
+	held []request
 
 	// routes has the latest by which each sender's calls have come.
 	routes map[uint64]uint64
@@ -101,6 +107,8 @@ type round struct {
 	loaded []uint64
 	// news means that it has brought something for the placer to act on.
 	news bool
+	// rollTaken means that it ends the roll call.
+	rollTaken bool
 }
 
 // Report is what a round did, for logs and metrics.
@@ -111,6 +119,9 @@ type Report struct {
 	// Oversized names the rooms whose logs are full.
 	Oversized                                []string
 	Entries, Fenced, RoomsFull, ReadsRefused int
+	// TakenBack counts the rooms that their owners have handed back, and Unreturned names those that were asked for in vain.
+	TakenBack  int
+	Unreturned []string
 	// Writers counts the links that were sent Acks.
 	Writers int
 	// StandbysSent counts the rooms sent ahead of a verdict, and StandbysUsed the claims that built on one.
@@ -120,7 +131,12 @@ type Report struct {
 // New starts a term on a table that ends with the term's fence.
 func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 	queue, pendingBatch := bulk.NewQueue(), roomlog.NewPendingBatch(table)
+	var roll *rollCall
+	if cfg.RollCall {
+		roll = &rollCall{opened: now, syncs: map[uint64]request{}}
+	}
 	return &Term{
+		roll:         roll,
 		directory:    newDirectory(table, queue, cfg.History),
 		Placer:       placement.New(now, table, cfg.Outage),
 		cfg:          cfg,
@@ -145,6 +161,9 @@ func (t *Term) Horizon() int64 { return t.upkeep.horizon }
 
 // Rest returns how long after the last Seal the next can wait, if no news comes.
 func (t *Term) Rest() time.Duration {
+	if t.roll == nil && len(t.held) > 0 {
+		return 0
+	}
 	if t.pendingBatch.Chunking() || len(t.upkeep.stale) > 0 {
 		return min(t.rest, rewriteEvery)
 	}
@@ -162,7 +181,9 @@ func (t *Term) Begin(now time.Time, clock int64) {
 	t.releaseFull()
 	t.lapseAdmissions()
 	t.assignOwed(clock)
-	t.upkeep.run(t.pendingBatch, now, t.survey)
+	if t.roll == nil || !t.roll.loss { // The roll call ends only once no room is being written.
+		t.upkeep.run(t.pendingBatch, now, t.survey)
+	}
 }
 
 // Full reports whether further writes should wait for the next round.
@@ -171,6 +192,14 @@ func (t *Term) Full() bool { return t.pendingBatch.Size() >= fullBatch }
 // Handle takes any message but a Hello, a Heartbeat or a Sync. It keeps no part of an Append but the room's name.
 func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
 	from.heard = t.now
+	if remains := m.GetRemains(); remains != nil {
+		t.takeBack(from, remains)
+	} else if !t.hold(from, m) {
+		t.handle(from, m)
+	}
+}
+
+func (t *Term) handle(from *Peer, m *clusterpb.ToStore) {
 	switch kind := m.GetKind().(type) {
 	case nil: // A keepalive, or something from a newer build.
 	case *clusterpb.ToStore_Append:
@@ -210,6 +239,12 @@ func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
 // many observers make a majority. If nobody waits for the batch and it is not forced, the round is dropped, with nil.
 func (t *Term) Seal(view []health.Observation, quorum int, force bool) []byte {
 	r := &t.round
+	if t.roll != nil && t.callRoll(view) {
+		t.decideCalls()
+		t.rest = placement.TickEvery
+		return t.SealWrites(force)
+	}
+	t.releaseHeld()
 	t.notice.renew(t.now, view)
 	t.Placer.Health.SetGateways(t.directory.heardGateways(t.now))
 	r.Plan = t.Placer.Step(t.now, view, quorum)
@@ -219,17 +254,21 @@ func (t *Term) Seal(view []health.Observation, quorum int, force bool) []byte {
 		t.refreshStandbys()
 	}
 	t.workersList = latestList(view)
-	for i := range r.calls {
-		t.decide(&r.calls[i])
-	}
+	t.decideCalls()
 	t.pendingBatch.Header.NoticeOwed = t.notice.owed
 	t.pendingBatch.Header.Reserve = t.Placer.Reserve(t.pendingBatch.Header.Time)
 	t.pendingBatch.Header.Draining, t.rest = t.Placer.Drained(), r.Rest
 	return t.SealWrites(force)
 }
 
+func (t *Term) decideCalls() {
+	for i := range t.round.calls {
+		t.decide(&t.round.calls[i])
+	}
+}
+
 // OnlyWrites reports whether the round can end with SealWrites.
-func (t *Term) OnlyWrites() bool { return !t.round.news && len(t.round.calls) == 0 }
+func (t *Term) OnlyWrites() bool { return !t.round.news && len(t.round.calls)+len(t.held) == 0 }
 
 // SealWrites is Seal without the placer, whose work follows the number of workers.
 func (t *Term) SealWrites(force bool) []byte {
@@ -245,7 +284,7 @@ func (t *Term) SealWrites(force bool) []byte {
 
 // idle reports whether the round has nothing to send or to report.
 func (r *round) idle() bool {
-	return len(r.acks)+len(r.revokes)+len(r.calls)+len(r.prepares)+len(r.Verdicts)+
+	return !r.rollTaken && len(r.acks)+len(r.revokes)+len(r.calls)+len(r.prepares)+len(r.Verdicts)+
 		len(r.JoinLimits)+len(r.Listed)+len(r.Unlisted)+len(r.Quarantined)+len(r.Stalled)+len(r.Oversized) == 0
 }
 

@@ -30,7 +30,7 @@ func (m *Member) judgeDisk() (mayWrite func() bool) {
 // verdict's era, or after a crash it would pass for one more disk that was never lost.
 func (m *Member) borrow(ctx context.Context, self status, result verdict, own stored) (stored, error) {
 	source := result.source
-	c := &copier{Member: m, id: self.ID, source: source.Name, lender: source.ID, era: result.lineage.Era, lent: source.Disk.holding, vote: logfile.Vote{Term: own.Vote}}
+	c := &copier{Member: m, id: self.ID, own: &own, source: source.Name, lender: source.ID, era: result.lineage.Era, lent: source.Disk.holding, vote: logfile.Vote{Term: own.Vote}}
 	if source.Disk.lineage == own.lineage {
 		c.log = own.log
 	}

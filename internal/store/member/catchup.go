@@ -12,7 +12,7 @@ func (m *Member) takeMembership(ctx context.Context, self, source status, own st
 	m.setPhase(busy)
 	// A quorum without this node committed it as a learner, and so has everything that its old log could prove.
 	learner := !source.Members.Votes(self.ID)
-	c := &copier{Member: m, id: self.ID, paced: learner}
+	c := &copier{Member: m, id: self.ID, paced: learner, own: &own}
 	source = m.chooseSource(ctx, self, source)
 	c.source = source.Name
 	if source.Disk.lineage == own.lineage && !m.badSources[source.ID] {
@@ -47,7 +47,7 @@ func (m *Member) takeMembership(ctx context.Context, self, source status, own st
 // makeSpace deletes this node's copy, if a peer has verified its own and that would then fit.
 func (m *Member) makeSpace(ctx context.Context, source status) error {
 	wouldFit := func(s status) bool { return m.data.checkSpace(s.LogSize-m.data.size()) == nil }
-	if !wouldFit(source) {
+	if !wouldFit(source) || m.data.keepsAside() {
 		return nil
 	}
 	verified, err := m.peers.scrub(ctx, scrubTimeout, source.Name)

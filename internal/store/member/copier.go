@@ -37,6 +37,8 @@ type copier struct {
 	era    uint32
 	lent   holding
 
+	// own is what a node that is not yet a member had on its disk, until that has been compared with the source's past.
+	own *stored
 	// log is nil while the node has none that is of use. at is zero until it is known how much of it is committed.
 	log    *logfile.File
 	at     replication.Checkpoint
@@ -94,10 +96,30 @@ func (c *copier) fetch(ctx context.Context) error {
 	}
 	c.origin = header.origin
 	c.origin.Era = max(c.origin.Era, c.era)
+	if own := c.own; own != nil {
+		c.own = nil
+		if !own.leadsTo(header.Past) { //mutant:set-aside
+			return c.fetchBeside(ctx)
+		}
+	}
 	if header.Whole || c.log == nil {
 		return c.replace(header, stream)
 	}
 	return c.extend(header, stream)
+}
+
+// fetchBeside takes a whole copy, and leaves the old log as it is.
+func (c *copier) fetchBeside(ctx context.Context) error {
+	folder, err := c.data.keepAside()
+	if err != nil {
+		return err
+	}
+	c.Member.log.Error("this node's log may have changes that the store lacks, so it is set aside", "folder", folder)
+	if c.log != nil {
+		c.log.Close()
+	}
+	c.log = nil
+	return c.fetch(ctx)
 }
 
 func (c *copier) extend(header copyHeader, stream *bufio.Reader) error {

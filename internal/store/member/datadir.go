@@ -148,7 +148,7 @@ func (d *dataDir) examine(peers []string) (stored, error) {
 		}
 	}
 	if err != nil {
-		return stored{evidence: evidence{lineage: s.lineage, holding: s.holding, Damaged: true}}, err
+		return stored{evidence: evidence{lineage: s.lineage, holding: s.holding, Damaged: true}, past: s.Past}, err
 	}
 	own.Term, own.Index, own.Histories = end.Term, end.Index, s.Past.histories()
 	d.stamping.Lock()
@@ -246,10 +246,14 @@ func (d *dataDir) discard() error {
 	return nil
 }
 
-// sweep deletes every replica but one. What it cannot delete only takes room.
+// sweep deletes every replica but one, unless it is to be set aside. What it cannot delete only takes room.
 func (d *dataDir) sweep(keep string) {
 	for _, name := range d.replicas() {
-		if name != keep {
+		switch {
+		case name == keep:
+		case d.hasAsideFor(name):
+			d.moveAside(name)
+		default:
 			_ = os.RemoveAll(filepath.Join(d.path, name))
 		}
 	}

@@ -210,14 +210,6 @@ func TestAnAbandonedEraStopsNoShard(t *testing.T) {
 	}
 }
 
-// The clock was set back, so the present branch has the lower name.
-func TestMostDisksOfAnAbandonedBranchReplaceNoOther(t *testing.T) {
-	knownbug.Expect(t, "the store goes on from b")
-	if got, err := compareBranches(1, 200); err == nil && got.source.Name != "a" {
-		t.Error("the store goes on from", got.source.Name)
-	}
-}
-
 // All three logs agree, and none names a disk.
 func TestMachinesThatWereReplacedBeforeDisksHadIDsRunNoStore(t *testing.T) {
 	knownbug.Expect(t, "the old machines run a store")

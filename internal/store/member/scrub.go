@@ -74,6 +74,7 @@ func verify(at replication.Status) error {
 func (m *Member) tendDisk(ctx context.Context, r *run) {
 	for ; ctx.Err() == nil; pause(ctx, time.Second) {
 		m.measureDisk(r)
+		asideMetric(float64(m.data.countAside()))
 		if m.data.checkSpace(0) == nil {
 			r.Status().File.EnsureSpare()
 		}

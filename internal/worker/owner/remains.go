@@ -1,0 +1,44 @@
+package owner
+
+import (
+	"sort"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// remainsHistory is how many bytes of the newest records go back to the store, for feeds and webhooks that are behind.
+const remainsHistory = 256 << 10
+
+// Recall has the owner hand its room back to a store that has lost some of it.
+func (o *Owner) Recall() { o.Post(func() { o.toStore(o.remains()) }) }
+
+// remains has all that was proposed too, which may commit like any entry that is on its way.
+func (o *Owner) remains() *clusterpb.ToStore {
+	if o.state == nil || o.phase > Replaced {
+		return NoRemains(o.name)
+	}
+	j := o.journal
+	records := j.Records(j.Last())
+	skipped := sort.Search(len(records), func(i int) bool { return j.SizeAfter(j.First()+uint64(i)-1) <= remainsHistory })
+	state := o.state.Snapshot()
+	// A later owner may have been lost with the log, and have used the next blocks. So the next claim is a break.
+	state.Unvouched = true //mutant:recall-breaks
+	return remainsMessage(&clusterpb.Remains{
+		Log: &logpb.Log{
+			Room: o.name, Claim: o.claim, Snapshot: mustMarshal(state), SnapshotPosition: j.Last(),
+			First: j.First() + uint64(skipped), Records: records[skipped:],
+		},
+		Participants: uint32(o.state.Size()), Version: o.state.Version(), Ended: o.state.Ended(),
+		ExpectedSize: state.GetExpectedSize(), Saved: o.state.Saved(),
+	})
+}
+
+// NoRemains returns the answer to a recall of a room that the worker no longer runs.
+func NoRemains(room string) *clusterpb.ToStore {
+	return remainsMessage(&clusterpb.Remains{Log: &logpb.Log{Room: room}})
+}
+
+func remainsMessage(remains *clusterpb.Remains) *clusterpb.ToStore {
+	return &clusterpb.ToStore{Kind: &clusterpb.ToStore_Remains{Remains: remains}}
+}
