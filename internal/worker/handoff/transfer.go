@@ -88,7 +88,7 @@ func Decode(parts *clusterpb.Parts) (*clusterpb.HandoffState, error) {
 		if i == 0 {
 			state.TalkerSlots = part.TalkerSlots
 		}
-		state.Tallies = append(state.Tallies, part.Tallies...)
+		state.Backlogs, state.Tallies = append(state.Backlogs, part.Backlogs...), append(state.Tallies, part.Tallies...)
 		if part.Demands != nil {
 			state.Demands = part.Demands
 		}
