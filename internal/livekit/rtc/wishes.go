@@ -134,7 +134,7 @@ func (w *wishes) best(kind sdp.Kind, slots int) (tracks []*signalpb.Track) {
 	return tracks[:slots]
 }
 
-// layer returns the smallest of a track's layers that nearly fills the client's view of it.
+// layer returns the one of a track's layers that the client wants.
 func (w *wishes) layer(t *signalpb.Track) uint32 {
 	settings, top := w.byTrack[t.Id].settings, uint32(len(t.Layers)-1)
 	switch {
@@ -143,11 +143,17 @@ func (w *wishes) layer(t *signalpb.Track) uint32 {
 	case settings.GetWidth() == 0 && settings.GetHeight() == 0:
 		return min(uint32(settings.GetQuality()), top)
 	}
-	for i, l := range t.Layers {
-		const nearly = 0.9
-		if float64(l.Width) >= nearly*float64(settings.GetWidth()) && float64(l.Height) >= nearly*float64(settings.GetHeight()) {
+	return fittingLayer(t.Layers, settings)
+}
+
+// fittingLayer returns the smallest layer that nearly fills a view. Of several with that size, the last has the most frames or bits.
+func fittingLayer(layers []*signalpb.Layer, view *livekitpb.TrackSettings) uint32 {
+	const nearly = 0.9
+	for i, l := range layers[:len(layers)-1] {
+		fills := float64(l.Width) >= nearly*float64(view.GetWidth()) && float64(l.Height) >= nearly*float64(view.GetHeight())
+		if next := layers[i+1]; fills && (next.Width != l.Width || next.Height != l.Height) {
 			return uint32(i)
 		}
 	}
-	return top
+	return uint32(len(layers) - 1)
 }
