@@ -89,8 +89,7 @@ func (t *triage) observe(partitions []*partition, w window) {
 	case full:
 		t.relieveLoops(partitions, w)
 	default:
-		// A partition that is behind while loops are free is too much for the one core that it can use.
-		t.shedAll(matching(partitions, func(part *partition) bool { return part.canShed() && part.burden.behind >= patience }), backlog, w.end)
+		t.relieveLaggards(partitions, patience, w)
 	}
 	t.lag = lag
 	t.strained.Store(behind > 0)
@@ -105,6 +104,20 @@ func (t *triage) shedAll(partitions []*partition, why reason, now time.Duration)
 		t.shed = now
 		if why != everyone {
 			t.singled = now
+		}
+	}
+}
+
+// relieveLaggards sheds the partitions that are behind while loops are free. A heavy one is too much for the one core that it can use.
+// A light one has only waited for its turn, so it is not blamed, and gets its video back together with the others.
+func (t *triage) relieveLaggards(partitions []*partition, patience time.Duration, w window) {
+	for _, part := range partitions {
+		why := everyone
+		if part.burden.rate*w.packetCost >= offenderShare {
+			why = backlog
+		}
+		if part.canShed() && part.burden.behind >= patience {
+			t.shedAll([]*partition{part}, why, w.end)
 		}
 	}
 }
