@@ -237,3 +237,43 @@ func TestALossyStandardPlayerGetsNoFrameTwice(t *testing.T) {
 		t.Errorf("%d packets were sent for 500 frames", sent)
 	}
 }
+
+func encryptsWithLiveKit(t *signalpb.Transport) {
+	t.Encryption, t.GatewayDtls = signalpb.Encryption_ENCRYPTION_LIVEKIT, true
+}
+
+// Chromium hands a packet's whole payload to LiveKit's decryptor, which knows nothing of redundancy.
+func TestWhatLiveKitHasEncryptedIsRepeatedAsItWasSent(t *testing.T) {
+	c := newCall(1)
+	talker, listener := c.join(0), c.join(0.05)
+	encryptsWithLiveKit(listener.logged.Credentials.Transport)
+	talker.publish(true, false)
+	for _, track := range c.tracks {
+		track.Encryption = signalpb.Encryption_ENCRYPTION_LIVEKIT
+	}
+	c.run(3 * time.Second)
+	c.run(10 * time.Second)
+	listener.check(t, 494)
+	if listener.redundant > 0 {
+		t.Errorf("%d payloads were wrapped", listener.redundant)
+	}
+}
+
+// Chromium probes its uplink with padding on a microphone's stream, and that may be the first to come after an unmute.
+func TestSoundThatFollowsPaddingIsHeard(t *testing.T) {
+	const frames = 20
+	for _, timestamp := range []uint32{0, 1 << 30, 2 << 30, 3 << 30} {
+		s := newStudio(t)
+		voice, listener := s.join(0).publish(microphone), s.join(0, func(t *signalpb.Transport) { t.AudioSlots = 1 })
+		listener.watch(videoSlots, voice)
+		voice.send(voice.next(rtp.Header{Timestamp: timestamp}, nil))
+		for range frames {
+			s.wait(20 * ms)
+			timestamp += 960
+			voice.send(voice.sound(timestamp, loud))
+		}
+		if heard := len(listener.from(voice)); heard != frames {
+			t.Errorf("up to timestamp %d, %d frames of %d are heard", timestamp, heard, frames)
+		}
+	}
+}

@@ -44,7 +44,7 @@ func TestExtensionIDsAbove14AreSentInTheTwoByteForm(t *testing.T) {
 		t.Fatalf("%d frames of 3 arrived", len(packets))
 	}
 	for i, p := range packets {
-		if !bytes.Equal(p.GetExtension(sequence), []byte{0, byte(i)}) || !bytes.Equal(p.GetExtension(orientation), []byte{quarterTurn}) {
+		if !bytes.Equal(p.GetExtension(sequence), []byte{0, byte(opening + i)}) || !bytes.Equal(p.GetExtension(orientation), []byte{quarterTurn}) {
 			t.Errorf("frame %d has the extensions %v", i, p.Extensions)
 		}
 	}

@@ -108,6 +108,27 @@ func TestAudioThatIsHeldUpFor400msAcrossADrainIsStillHeard(t *testing.T) {
 	holdAudioUpAcrossADrain(t, 29)
 }
 
+func TestALateFrameThatLiveKitHasEncryptedIsNotWrapped(t *testing.T) {
+	s := newStudio(t)
+	voice, listener := s.join(0, encryptsWithLiveKit).publish(microphone), s.join(0, encryptsWithLiveKit)
+	var held []byte
+	for frame := range 10 {
+		datagram := voice.sound(s.ticks(48), loud)
+		if frame == 6 {
+			held = datagram
+		} else {
+			voice.send(datagram)
+		}
+		s.wait(20 * ms)
+	}
+	s.drain()
+	voice.send(held)
+	packets := listener.from(voice)
+	if len(packets) < 9 || slices.ContainsFunc(packets, func(p *rtp.Packet) bool { return p.PayloadType != opus }) {
+		t.Errorf("she got %v", packets)
+	}
+}
+
 // holdAudioUpAcrossADrain holds two frames up until just before the last two.
 func holdAudioUpAcrossADrain(t *testing.T, frames int, listeners ...func(*signalpb.Transport)) {
 	s := newStudio(t)

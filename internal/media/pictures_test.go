@@ -208,6 +208,28 @@ func TestAPlayersBaseLayerIndexMovesForwardAcrossACrashInAnOutage(t *testing.T) 
 	changeRateInAnOutage(t, func(t *signalpb.Transport) { t.Unsignalled = true })
 }
 
+// A viewer with no gateway confirms no new SSRC.
+func TestAViewerWithNoGatewayGetsVideoAfterACrashInAnOutage(t *testing.T) {
+	s := newStudio(t)
+	camera, viewer := s.join(0).publish(vp8Camera), s.join(0)
+	viewer.watch(0, camera)
+	camera.film(100)
+	before := viewer.from(camera)
+	viewer.mute = true
+	s.crash(200 * ms)
+	s.room.DoubtBases()
+	camera.film(120)
+	got := viewer.from(camera)
+	if frames := len(got) - len(before); frames < 20 || got[len(got)-1].SSRC != before[0].SSRC {
+		t.Fatalf("%d frames came in 1.2 s, the last on SSRC %d", frames, got[len(got)-1].SSRC)
+	}
+	viewer.mute = false
+	camera.film(200)
+	if got := viewer.from(camera); got[len(got)-1].SSRC == before[0].SSRC {
+		t.Error("the slot has not rolled, though she has confirmed since")
+	}
+}
+
 func changeRateInAnOutage(t *testing.T, viewers ...func(*signalpb.Transport)) {
 	const baseAt = 4
 	s := newStudio(t)

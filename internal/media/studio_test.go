@@ -25,6 +25,9 @@ import (
 
 const h264, h264RTX = 102, 103
 
+// opening is how many packets of padding begin a video stream.
+const opening = 1
+
 // studio is a room with no network. A test makes each packet that is published, and sees each one that is sent.
 type studio struct {
 	testing.TB

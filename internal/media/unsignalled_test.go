@@ -87,7 +87,7 @@ func TestAnUnsignalledViewersVideoWaitsOutALongOutageUnderItsSSRC(t *testing.T) 
 	camera, viewer := s.join(0).publish(signalpb.Codec_CODEC_VP8), s.join(0, player)
 	viewer.watch(0, camera)
 	s.storeDown = true
-	block := int(index.DefaultSettings().VideoBlock)
+	block := int(index.DefaultSettings().VideoBlock) - opening
 	camera.film(block + 3000)
 	if len(viewer.from(camera)) != block {
 		t.Errorf("%d packets came from a block of %d", len(viewer.from(camera)), block)

@@ -2,10 +2,22 @@
 
 **Found by** the full test run, once, on a machine that other tests kept about 90% busy.
 
-**How it showed.** `TestLostNominationsAreRepeated` cuts both clients off from signalling, drops the publisher's first three nominations, and kills the worker.
-The standby took over in 27 ms. In the next 15 s the viewer played 570 packets of sound, and no frame of video. The publisher sent 1,021 packets in all, and resent 12.
+**Showed as** 570 packets of sound and no frame of video in the 15 s after `TestLostNominationsAreRepeated` had killed a worker. Both clients were cut off from signalling. With the store's founding delayed by 2.5 s, a model that traced it saw 4 of 4 runs fail.
 
-**The cause is not known, and the bug is open.** The test passed 120 times in a row afterwards, three at once on three cores that lost a tenth of their time in bursts.
-One guess is that the worker paused the tile for want of CPU, as it is meant to. Another is that the slot waited for a keyframe that nobody asked for. The logs do not tell the two apart.
+**Wrong guesses.** We first blamed shedding, and a keyframe that nobody had asked for.
 
-**The test** is that one, unchanged. It has no mark, since it nearly always passes and guards the repeated nominations.
+**Two causes.**
+
+- After a crash within 10 s of a store outage, [VP8 tiles move to new SSRCs](1092-pictures-that-went-back.md), and sent nothing until the client had confirmed those. A client with no gateway never does.
+- A worker counted its wait for a store that had yet to be founded as such an outage, though no meeting was running then.
+
+**Fix.** A tile waits 600 ms for the confirmation, and then goes on under its old SSRC until that comes. An outage casts doubt only on meetings that began before it ended.
+
+| Other options | Why not |
+| --- | --- |
+| Never wait | Every viewer would risk a smeared picture for a round trip, where now only those without signalling do |
+| No new SSRC, and a second keyframe that skips 127 | It would serve players too, but exposes everybody until that keyframe |
+
+**Cost.** A viewer who has no gateway can see a smeared picture, if the frame rate changed in the outage and she then loses a base-layer frame. Players already could.
+
+**Tests.** `TestAViewerWithNoGatewayGetsVideoAfterACrashInAnOutage` got no frame before. `TestAnOutageCastsDoubtOnlyOnMeetingsThatItMet` was written with its fix.

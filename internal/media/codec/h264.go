@@ -60,18 +60,29 @@ func kindOf(unit []byte) Units {
 	return 0
 }
 
-// BeginsBFrame reports whether an H.264 payload begins a picture with a B slice.
-func BeginsBFrame(payload []byte) (found bool) {
-	const typeSlice, fragmentStart = 1, 0x80
-	visit := func(unit []byte) {
-		// After the first macroblock's number, 0, comes the slice type, 1 or 6, in Exp-Golomb code (H.264 section 7.3.3).
-		found = found || unit[0]&typeMask == typeSlice && len(unit) > 1 && (unit[1]>>4 == 0b1_010 || unit[1]>>2 == 0b1_00111)
-	}
+// BeginsIDRSlice reports whether an H.264 payload has the header of any slice of an IDR picture.
+func BeginsIDRSlice(payload []byte) (found bool) {
+	eachBegunUnit(payload, func(unit []byte) { found = found || unit[0]&typeMask == typeIDR })
+	return found
+}
+
+// eachBegunUnit is eachUnit, but also visits the start of a fragmented unit.
+func eachBegunUnit(payload []byte, visit func(unit []byte)) {
+	const fragmentStart = 0x80
 	if len(payload) <= 2 || payload[0]&typeMask != typeFrag {
 		eachUnit(payload, visit)
 	} else if payload[1]&fragmentStart != 0 {
 		visit(payload[1:])
 	}
+}
+
+// BeginsBFrame reports whether an H.264 payload begins a picture with a B slice.
+func BeginsBFrame(payload []byte) (found bool) {
+	const typeSlice = 1
+	eachBegunUnit(payload, func(unit []byte) {
+		// After the first macroblock's number, 0, comes the slice type, 1 or 6, in Exp-Golomb code (H.264 section 7.3.3).
+		found = found || unit[0]&typeMask == typeSlice && len(unit) > 1 && (unit[1]>>4 == 0b1_010 || unit[1]>>2 == 0b1_00111)
+	})
 	return found
 }
 

@@ -14,6 +14,8 @@ import (
 const (
 	// A slot is logged when it is maxBaseError from the prediction, and a successor goes on baseSkip beyond that.
 	maxBaseError, baseSkip = 24, 64
+	// confirmPatience is how long a slot whose index is in doubt waits for its new SSRC.
+	confirmPatience = 600 * time.Millisecond
 )
 
 // baseLog is what the log was last told of a slot's TL0PICIDX.
@@ -75,13 +77,23 @@ func (r *Room) DoubtBases() {
 		news := false
 		for s := range m.slots.video() {
 			if s.track != nil && s.track.info.Codec == signalpb.Codec_CODEC_VP8 && !s.unconfirmed() {
-				s.unexpected = s.indexes.Reserve() != s.indexes.SSRC()
+				s.doubted = s.indexes.Reserve() != s.indexes.SSRC()
 				s.stop()
-				news = news || s.unexpected
+				news = news || s.doubted
 			}
 		}
 		if news {
 			r.host.Rotating(m)
 		}
 	}
+}
+
+// awaitsConfirmation reports that a slot must send nothing yet. A viewer who is slow to confirm may have no gateway,
+// and is better off on the old SSRC, where her picture is at risk only if she loses a frame.
+func (s *slot) awaitsConfirmation(now time.Duration) bool {
+	if s.doubted && now-s.member.takenOver() < confirmPatience {
+		s.track.wait()
+		return true
+	}
+	return s.unexpected
 }

@@ -1,10 +1,12 @@
 package forward
 
 import (
+	"iter"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/codec"
+	"github.com/lanternwork/lantern/internal/media/index"
 )
 
 const (
@@ -80,5 +82,28 @@ func (s *slot) sendParameterSets(key *Packet, now time.Duration) {
 	if s.transmit(s.indexes.Media(), g.out, packet, now) {
 		g.out++
 		s.timestamp, s.stamped = g.stamp(key.Timestamp), now
+	}
+}
+
+// slicesBehind takes a packet that has been sent again. If that had parameter sets, it yields those that begin the slices of their keyframe.
+// Chromium drops a slice whose parameter sets it has never had, and does not ask for it.
+func (s *slot) slicesBehind(sequence uint16) iter.Seq[uint16] {
+	return func(yield func(uint16) bool) {
+		out := index.Extend(s.nextIndex(), sequence)
+		g := s.segmentAt(out)
+		if g == nil || s.sealed != nil {
+			return
+		}
+		sets := g.layer.at(g.in + out - g.out)
+		if sets == nil || sets.info.Units&(codec.SPS|codec.PPS) == 0 {
+			return
+		}
+		for i := sets.Index + 1; i < g.end; i++ {
+			switch p := g.layer.at(i); {
+			case p == nil:
+			case p.Timestamp != sets.Timestamp, codec.BeginsIDRSlice(p.Payload) && !yield(sequence+uint16(i-sets.Index)):
+				return
+			}
+		}
 	}
 }

@@ -229,8 +229,7 @@ func (l *layer) arrived(in *inbound, p *Packet, now time.Duration) {
 		l.restart(l.run + 1)
 	}
 	if l.next == 0 {
-		// Sound that was overtaken may be from before an unmute, or have been recovered then.
-		if l.track.audio() && p.Index < indexBase+in.indexes.Highest() && (!in.fetching(now) || in.fetch.continued) {
+		if l.track.audio() && !in.startsSound(p, now) {
 			return
 		}
 		if u := &l.track.publisher.uplink; u.earlySSRC == in.ssrc {
@@ -243,6 +242,13 @@ func (l *layer) arrived(in *inbound, p *Packet, now time.Duration) {
 	l.direct = cmp.Or(l.direct, p.Index)
 	l.admit(p, now)
 	in.release(now)
+}
+
+// startsSound reports whether a run of audio can begin at p. Padding has no time of its own, by which a slot could stamp what follows.
+// Sound that was overtaken may be from before an unmute, or have been recovered then.
+func (in *inbound) startsSound(p *Packet, now time.Duration) bool {
+	overtaken := p.Index < indexBase+in.indexes.Highest() && (!in.fetching(now) || in.fetch.continued)
+	return len(p.Payload) > 0 && !overtaken
 }
 
 // retransmitted takes a packet from the layer's RTX stream.

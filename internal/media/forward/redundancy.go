@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/red"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // Audio is repaired by redundancy (RFC 2198), on each leg separately. What a
@@ -86,12 +87,21 @@ func (s *slot) repeats(g *segment, p *Packet, now time.Duration) bool {
 		l.spokenIndex+1 == p.Index && l.spokenIndex >= g.in && red.Fits(l.spoken, p.sound())
 }
 
+// takesRED reports whether a track's frames may be wrapped for the member. LiveKit's clients
+// decrypt a packet's whole payload, so what one of them has encrypted must arrive as it was sent.
+func (m *Member) takesRED(t *track) bool {
+	return m.transport.RedPayloadType != 0 && t.info.Encryption != signalpb.Encryption_ENCRYPTION_LIVEKIT
+}
+
+// dropsCopies reports that the member's jitter buffer sorts by timestamp, and drops a frame that it has had.
+// A standard player that takes no redundancy may have none, and play both copies.
+func (m *Member) dropsCopies() bool { return !m.standard() || m.transport.RedPayloadType != 0 }
+
 // echo stands in for redundancy toward a listener that cannot take it, as Firefox cannot. The
-// frame before p goes again just ahead of it, under an index of its own and its old timestamp. A
-// jitter buffer sorts by timestamp, and drops whichever copy comes second. A standard player may have none, and play both.
+// frame before p goes again just ahead of it, under an index of its own and its old timestamp.
 func (s *slot) echo(p *Packet, now time.Duration) {
 	m, g := s.member, &s.segments[len(s.segments)-1]
-	if m.transport.RedPayloadType != 0 || m.standard() || p.Index != s.seen || !s.repeats(g, p, now) {
+	if m.takesRED(g.layer.track) || !m.dropsCopies() || p.Index != s.seen || !s.repeats(g, p, now) {
 		return
 	}
 	spoken := g.layer.spoken
@@ -106,7 +116,7 @@ func (s *slot) carry(g *segment, p *Packet, now time.Duration) {
 	if nothing.Timestamp == late.Timestamp { // Only padding followed the hole.
 		nothing.Timestamp++
 	}
-	if t := m.transport; t.RedPayloadType != 0 && back <= red.MaxBack && red.Fits(late, nothing) {
+	if t := m.transport; m.takesRED(g.layer.track) && back <= red.MaxBack && red.Fits(late, nothing) {
 		header := m.out.header(uint8(t.RedPayloadType), nothing.Timestamp, p.Track)
 		s.timestamp = nothing.Timestamp
 		s.insert(red.AppendBack(header, uint8(t.OpusPayloadType), late, nothing, int(back)), now)

@@ -26,8 +26,8 @@ type rotating struct {
 	// unexpected says that the client has left the present SSRC already, or has yet to confirm one that a crash gave the slot.
 	// It would drop what came on that, and report it as lost.
 	unexpected bool
-	// unopened says that no keyframe has gone out since the client confirmed a new SSRC.
-	unopened bool
+	// doubted says that the receiver may remember the numbers that the slot would use under its present SSRC.
+	doubted bool
 }
 
 // rotator watches a member's slots for running out of indexes.
@@ -106,19 +106,19 @@ func (m *Member) Confirm(ssrcs []uint32) {
 			s.packets, s.octets, s.pictures.unlogged = 0, 0, true
 			m.room.counts.Rotations++
 		}
-		s.rotating = (rotating{unopened: true})
+		s.rotating = rotating{}
 		if s.track != nil {
 			s.track.touch()
 		}
 	}
 }
 
-// openStream sends padding ahead of a new SSRC's first keyframe, since nobody asks for what lies before their first packet.
+// openStream sends padding ahead of a stream's first keyframe, since nobody asks for what lies before their first packet.
+// After a jump, showJump has done that.
 func (s *slot) openStream(now time.Duration) {
-	if s.unopened && s.playing() == nil {
+	if s.packets == 0 && s.playing() == nil && !s.indexes.Media().Jumped() {
 		s.pad(false, probePadding, now)
 	}
-	s.unopened = false
 }
 
 // service starts a rotation for each slot that is running out of indexes or picture ids.

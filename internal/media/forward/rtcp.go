@@ -145,6 +145,11 @@ func (r *responder) repair(s *slot, sequence uint16, now time.Duration) bool {
 	}
 	if s.resend(sequence, now) {
 		m.room.counts.Retransmitted++
+		for slice := range s.slicesBehind(sequence) {
+			if r.resends.take(1, resendLimit, now) {
+				s.resend(slice, now)
+			}
+		}
 	}
 	return true
 }

@@ -51,7 +51,7 @@ func (s *slot) send(g *segment, p *Packet, now time.Duration) bool {
 	m := s.member
 	payloadType, _ := media.PayloadTypes(m.transport, g.layer.track.info.Codec)
 	var packet []byte
-	if s.repeats(g, p, now) && m.transport.RedPayloadType != 0 {
+	if s.repeats(g, p, now) && m.takesRED(g.layer.track) {
 		packet = g.appendRedundant(m, payloadType, p)
 	} else {
 		packet = g.appendPacket(m, payloadType, p, nil)
@@ -65,38 +65,45 @@ func (s *slot) send(g *segment, p *Packet, now time.Duration) bool {
 	return true
 }
 
+// segmentAt returns the segment that has an index, or nil.
+func (s *slot) segmentAt(out uint64) *segment {
+	for i := len(s.segments) - 1; i >= 0; i-- {
+		if g := &s.segments[i]; g.out <= out && out < g.outEnd() && g.current() {
+			return g
+		}
+	}
+	return nil
+}
+
 // resend answers a NACK over RTX (RFC 4588), so that no index is used twice.
 func (s *slot) resend(sequence uint16, now time.Duration) bool {
 	m, out := s.member, index.Extend(s.nextIndex(), sequence) //mutant:nacked-index
-	for i := len(s.segments) - 1; i >= 0; i-- {
-		g := &s.segments[i]
-		if out < g.out || out >= g.outEnd() || !g.current() {
-			continue
-		}
-		_, rtx := media.PayloadTypes(m.transport, g.layer.track.info.Codec)
-		p := g.layer.at(g.in + out - g.out)
-		if rtx == 0 && s.repeat(out) {
-			return true
-		}
-		if p == nil || rtx == 0 {
-			// Chromium would wait 3 s for it before it asked for a keyframe.
-			if g.layer.outlived(g.in+out-g.out) && s.shows(g.layer) {
-				s.requestRefresh(now)
-			}
-			return false
-		}
-		if !s.mayFill(g, p, now) {
-			return false
-		}
-		original := [2]byte{byte(sequence >> 8), byte(sequence)}
-		stream := s.indexes.RTX()                //mutant:rtx-stream
-		return s.transmit(stream, stream.Next(), //mutant:rtx-index
-			g.appendPacket(m, rtx, p, original[:]), now)
+	g := s.segmentAt(out)
+	if g == nil {
+		s.lacks(out)
+		s.startOver(out)
+		s.refreshIfLeftBehind(out, now)
+		return false
 	}
-	s.lacks(out)
-	s.startOver(out)
-	s.refreshIfLeftBehind(out, now)
-	return false
+	_, rtx := media.PayloadTypes(m.transport, g.layer.track.info.Codec)
+	p := g.layer.at(g.in + out - g.out)
+	if rtx == 0 && s.repeat(out) {
+		return true
+	}
+	if p == nil || rtx == 0 {
+		// Chromium would wait 3 s for it before it asked for a keyframe.
+		if g.layer.outlived(g.in+out-g.out) && s.shows(g.layer) {
+			s.requestRefresh(now)
+		}
+		return false
+	}
+	if !s.mayFill(g, p, now) {
+		return false
+	}
+	original := [2]byte{byte(sequence >> 8), byte(sequence)}
+	stream := s.indexes.RTX()                //mutant:rtx-stream
+	return s.transmit(stream, stream.Next(), //mutant:rtx-index
+		g.appendPacket(m, rtx, p, original[:]), now)
 }
 
 // appendPacket builds the member's copy of p. An index that has no picture for

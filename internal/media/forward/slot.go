@@ -124,7 +124,7 @@ func (s *slot) playing() *segment {
 func (s *slot) pump(now time.Duration) {
 	t, m := s.track, s.member
 	// Just after a takeover, a keyframe is fetched for those still on their way.
-	ready, awaited := m.live && !s.unexpected, now-m.room.started < time.Second
+	ready, awaited := m.live && !s.awaitsConfirmation(now), now-m.room.started < time.Second
 	if t.muted || s.cap == noQuality || !ready && !awaited || s.indexes.Media().Spent() {
 		return
 	}

@@ -95,8 +95,9 @@ func (s *sharedLoop) film(who, packets int, key bool) {
 }
 
 func (s *sharedLoop) Queue(to udp.Path, datagram []byte) {
+	const padded = 0x20
 	s.now += 3 * time.Microsecond
-	if who := to.Remote.Port() - 1; datagram[1]&0x7f == vp8Type {
+	if who := to.Remote.Port() - 1; datagram[1]&0x7f == vp8Type && datagram[0]&padded == 0 {
 		s.got[who]++
 		if who == listener && s.waitingSince != 0 {
 			s.longestWait, s.waitingSince = max(s.longestWait, s.now-s.waitingSince), 0

@@ -51,7 +51,7 @@ type Host struct {
 	Census   Census
 	Shards   ShardStatuses
 	Memory   MemoryGauge
-	outages  outages
+	outages  [shardlist.MaxShards]outage
 	// resends has a queue for each shard.
 	resends [shardlist.MaxShards]resendQueue
 }

@@ -79,7 +79,8 @@ func (o *Owner) begin() {
 		p := o.people[r.Peer.ID]
 		p.ssrcs, p.confirm = r.SSRCs, r.Confirm
 	}
-	arrival := plane.Takeover{Claimed: claimedAt(o.claim), Proof: o.transports.proof, AfterOutage: o.host.outages.recent(o.shard, o.host.Now())}
+	afterOutage := o.host.outages[o.shard].met(o.state.Started()-o.offset, o.host.Now())
+	arrival := plane.Takeover{Claimed: claimedAt(o.claim), Proof: o.transports.proof, AfterOutage: afterOutage}
 	if !arrival.AfterOutage {
 		o.attendance.inheritAbsences() // The log has nobody's return during an outage.
 		o.meeting.inheritWait()
