@@ -17,27 +17,21 @@ TEST_SEEDS ?= $(shell echo $$(( 50 * $(JOBS) )))
 PURE   := $(addprefix ./internal/,health placement room room/replica roomlog store/lead gateway/directory media/forward)
 SEEDED := ./internal/media ./internal/media/bwe
 
-# Its tests run dozens of stores at once in one process, so they get the machine to themselves.
-MEMBER := ./internal/store/member
+# Every other test may watch the clock, and goes through this queue. RUN=regexp picks tests by "folder name".
+QUEUE = go run ./internal/testqueue -untimed '$(PURE) $(SEEDED) ./internal/seeded' -run '$(value RUN)' -skip 'examples/meeting test/meeting' $(QUEUE_FLAGS)
 
-# Every other package's tests may watch the clock. The slowest are named first, so that they start first.
-TIMED = $(addprefix ./internal/,store gateway e2e) \
-        $(filter-out $(PURE) $(SEEDED) ./internal/seeded $(MEMBER),$(patsubst $(shell go list -m)/%,./%,$(shell go list ./...)))
-
-.PHONY: audit build programs node-modules old-releases check-mutants test test-quick test-untimed test-pure test-worker-seeds test-media-seeds test-libsrtp test-model test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-timed test-portable test-faults test-stock stock-clients bench-stock livekit-clients test-livekit bench-livekit bench-recording test-sdk test-browser build-example test-example test-example-meeting bench bench-recovery bench-overload bench-soak bench-browsers bench-cost bench-galene bench-relay bench-features generate release clean
+.PHONY: audit build programs node-modules old-releases check-mutants test test-quick test-untimed test-pure test-worker-seeds test-media-seeds test-libsrtp test-model test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-timed browsers test-faults test-stock stock-clients bench-stock livekit-clients test-livekit bench-livekit bench-recording test-sdk test-browser build-example test-example test-example-meeting bench bench-recovery bench-overload bench-soak bench-browsers bench-cost bench-galene bench-relay bench-features generate release clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -buildvcs=auto -o bin/lantern ./cmd/lantern
 
 # All that watches no clock runs first, side by side, so that it cannot disturb the rest.
-# What it wrote is then flushed, or the store's own syncs would wait behind it.
 test:
 	$(MAKE) -j $$((2 * $(JOBS))) --output-sync=target test-untimed
-	sync
-	$(MAKE) -j 1 test-timed test-portable test-sdk test-faults test-stock test-livekit test-browser test-example
+	$(QUEUE) ./... sdk/js examples/meeting
 
 test-untimed: test-model test-media-seeds test-worker-seeds test-pure compile-tests lint lint-sdk \
-              check-generated check-mutants cross old-releases build-example test-libsrtp stock-clients livekit-clients
+              check-generated check-mutants cross old-releases build-example test-libsrtp browsers livekit-clients
 
 # For use while editing: the rules of rooms, the store and media, and the seeded simulation of a whole cluster.
 test-quick:
@@ -76,8 +70,10 @@ check-mutants:
 cross:
 	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 go build ./...
 
+# No test that watches the clock then waits for a compiler.
 compile-tests:
-	go test -race -exec true $(MEMBER) $(TIMED) >/dev/null
+	go build -race ./...
+	go build ./...
 	go tool -n lantern >/dev/null
 	go build -race -o /dev/null ./cmd/lantern
 
@@ -94,12 +90,9 @@ test-worker-seeds:
 test-media-seeds:
 	GOGC=800 go test -timeout 20m $(SEEDED) -seeds $(TEST_SEEDS)
 
+# The Go tests that watch the clock, but need no browser or stock client.
 test-timed:
-	go test -race -count 1 -timeout 20m $(MEMBER)
-	go test -race -p $(JOBS) -count 1 -timeout 20m $(TIMED)
-
-test-portable:
-	go test -race -tags portable ./internal/udp
+	$(QUEUE) -skip :faults ./...
 
 test-libsrtp: programs
 	go test -tags libsrtp -run Libsrtp ./internal/media/index
@@ -120,10 +113,8 @@ fuzz:
 		go test -run '^$$' -fuzz "^$$name$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 1s ./$$(dirname $$file); \
 	done
 
-# Without the race detector, whose slowness would itself break the promises.
 test-faults:
-	go test -tags faults -count 1 ./audit
-	go test -tags faults -count 1 -timeout 20m -run TestFaults ./internal/sim
+	$(QUEUE) ./audit ./internal/sim
 
 # Unmodified WHIP and WHEP clients, and servers for recordings. Debian's ffmpeg is too old for WHIP, and it has no MediaMTX or SeaweedFS.
 stock-clients: programs
@@ -133,8 +124,12 @@ stock-clients: programs
 	  { apt-get update && apt-get install --yes --no-install-recommends chromium python3-gi gir1.2-gst-plugins-bad-1.0 \
 	  $(addprefix gstreamer1.0-,tools nice plugins-base plugins-good plugins-bad); }
 
+# One installer runs at a time.
+browsers: stock-clients
+	$(MAKE) -C sdk/js browsers
+
 test-stock: stock-clients
-	go test -tags faults -count 1 -parallel 5 -p $(JOBS) ./internal/e2e/stock ./internal/e2e/recording
+	$(QUEUE) ./internal/e2e/stock ./internal/e2e/recording
 
 # The figures of docs/streaming.md, in about 3 minutes.
 bench-stock: stock-clients
@@ -154,9 +149,8 @@ livekit-clients: $(LIVEKIT)/js/node_modules examples/livekit-react/node_modules
 	cd $(LIVEKIT)/js && npm run --silent build
 	go -C $(LIVEKIT)/goclient build -o $(CURDIR)/.tools/livekit-goclient
 
-test-livekit: programs livekit-clients
-	$(MAKE) -C sdk/js browsers
-	go test -tags faults -count 1 -timeout 20m -parallel $$((3 * $(JOBS))) ./$(LIVEKIT)
+test-livekit: browsers livekit-clients
+	$(QUEUE) ./$(LIVEKIT)
 
 # The figures of docs/livekit.md, in about half an hour. It needs livekit-server and redis-server.
 bench-livekit: programs livekit-clients
@@ -172,14 +166,14 @@ audit: build
 test-sdk:
 	$(MAKE) -C sdk/js test
 
-test-browser:
-	$(MAKE) -C sdk/js test-browser
+test-browser: node-modules browsers
+	$(QUEUE) -skip src/ sdk/js
 
 build-example: node-modules
 	$(MAKE) -C examples/meeting build
 
-test-example:
-	$(MAKE) -C examples/meeting test FILES='test/buttons test/server'
+test-example: build-example browsers
+	$(QUEUE) examples/meeting
 
 # A whole meeting of the example app, in two browsers. It takes two minutes, and is not part of `make test`.
 test-example-meeting:

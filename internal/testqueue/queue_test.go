@@ -1,0 +1,95 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestEachTestIsInOneJobWhateverTheRecordedTimes(t *testing.T) {
+	suites := []suite{
+		{name: "a", tests: []string{"TestNew", "TestQuick", "TestSlow"}, batches: true},
+		{name: "a:faults", tests: []string{"TestFault"}},
+	}
+	took := parseTimes("9s a TestSlow\n1s a TestQuick\n9s a TestGone\n2s a\n")
+	var got []string
+	for _, j := range plan(suites, took, func(string) bool { return true }) {
+		got = append(got, strings.Join(j.tests, "+"))
+	}
+	if want := []string{"TestFault", "TestSlow", "TestNew+TestQuick"}; !slices.Equal(got, want) {
+		t.Errorf("got the jobs %v, want %v", got, want)
+	}
+}
+
+func TestNoTwoJobsShareACore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var jobs []job
+		for _, cores := range []int{8, 4, 4, 2, 2, 2} {
+			jobs = append(jobs, job{need: need{cores: cores}})
+		}
+		var taken sync.Map
+		began := time.Now()
+		dispatch(jobs, []int{4, 5, 6, 7, 8, 9}, func(j job, cores []int) {
+			if len(cores) != min(j.cores, 6) {
+				t.Errorf("a job that needs %d cores got %v", j.cores, cores)
+			}
+			for _, core := range cores {
+				if _, busy := taken.LoadOrStore(core, true); busy {
+					t.Errorf("two jobs have core %d", core)
+				}
+				defer taken.Delete(core)
+			}
+			time.Sleep(time.Second)
+		})
+		if took := time.Since(began); took != 4*time.Second {
+			t.Errorf("the jobs took %v, but narrow ones can fill in beside wide ones", took)
+		}
+	})
+}
+
+// The module's tests end in each way that could pass for success.
+func TestATestCannotVanish(t *testing.T) {
+	const header = "package p\nimport (\"os\"; \"testing\")\nvar _ = os.Exit\n"
+	module := t.TempDir()
+	for path, text := range map[string]string{
+		"go.mod":           "module m\ngo 1.26\n",
+		"sound/a_test.go":  header + "func TestPasses(*testing.T) {}\nfunc TestSkips(t *testing.T) { t.Skip() }",
+		"sound/b_test.go":  "//go:build faults\n\n" + header + "func TestTagged(t *testing.T) { t.Run(\"part\", func(t *testing.T) { t.Error(\"the reason\") }) }",
+		"panics/a_test.go": header + "func TestPanics(*testing.T) { panic(1) }\nfunc TestNeverStarts(*testing.T) {}",
+		"exits/a_test.go":  header + "func TestFirst(*testing.T) {}\nfunc TestMain(m *testing.M) { m.Run(); if len(os.Args) > 3 { os.Exit(1) } }",
+	} {
+		path = filepath.Join(module, path)
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, []byte(text), 0o644)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	t.Chdir(module)
+	scratch := t.TempDir()
+	suites, err := discover(t.Context(), []string{"./..."}, scratch)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var printed strings.Builder
+	tally := newReport(&printed, 0)
+	for _, j := range plan(suites, nil, func(string) bool { return true }) {
+		tally.add(machine{}.run(t.Context(), j, []int{0}, scratch))
+	}
+	printed.Reset()
+	if err := tally.finish(); !errors.Is(err, errFailed) {
+		t.Errorf("the queue ended with %v", err)
+	}
+	for _, want := range []string{
+		"--- SKIP: sound TestSkips", "--- FAIL: sound:faults TestTagged", "the reason", "--- FAIL: panics TestPanics",
+		"--- FAIL: panics TestNeverStarts", "--- FAIL: exits TestFirst", "\n2 passed, 4 failed, 1 skipped\n",
+	} {
+		if !strings.Contains(printed.String(), want) {
+			t.Errorf("the report lacks %q:\n%s", want, &printed)
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+var errFailed = errors.New("tests failed")
+
+type outcome int
+
+const (
+	failed outcome = iota
+	passed
+	skipped
+)
+
+// A result is what became of one test, or of a part of it that detail names.
+type result struct {
+	test, detail string
+	outcome      outcome
+	took         time.Duration
+	output       string
+}
+
+// finished is a job that has ended.
+type finished struct {
+	job
+	took, cpu time.Duration
+	output    string
+	results   []result
+	err       error
+}
+
+// judged returns the job's results, with a failure for each way in which a test could vanish.
+func (f finished) judged() []result {
+	results := slices.Clone(f.results)
+	for _, test := range f.tests {
+		if !slices.ContainsFunc(results, func(r result) bool { return r.test == test }) {
+			results = append(results, result{test: test, output: fmt.Sprintf("It reported no result: %v", f.err)})
+		}
+	}
+	if f.err != nil && !slices.ContainsFunc(results, hasFailed) {
+		results = append(results, result{test: f.tests[0], detail: "or another test of its process", output: fmt.Sprintf("%v\n%s", f.err, lastLines(f.output, excerpt/2))})
+	}
+	return results
+}
+
+func hasFailed(r result) bool { return r.outcome == failed }
+
+// report prints a line for each job as it ends, and the failures again at the very end, where CI keeps them.
+type report struct {
+	mu          sync.Mutex
+	out         io.Writer
+	began       time.Time
+	ended, jobs int
+	counts      [skipped + 1]int
+	skips       []string
+	failures    []string
+	times       times
+}
+
+// excerpt is how many lines of a failure are repeated at the end, and mostFailures of how many failures.
+const excerpt, mostFailures = 12, 20
+
+func newReport(out io.Writer, jobs int) *report {
+	return &report{out: out, began: time.Now(), jobs: jobs, times: times{}}
+}
+
+func (r *report) add(f finished) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	results, verdict := f.judged(), "ok  "
+	if slices.ContainsFunc(results, hasFailed) {
+		verdict = "FAIL"
+		fmt.Fprintln(r.out, f.output)
+	}
+	r.ended++
+	fmt.Fprintf(r.out, "%s\t%s\t%.1fs, with %.1f of %d cores busy (job %d of %d, at %v)\n",
+		verdict, f.name, f.took.Seconds(), f.cpu.Seconds()/f.took.Seconds(), f.cores, r.ended, r.jobs, time.Since(r.began).Round(time.Second))
+	for _, test := range results {
+		name := strings.TrimSpace(f.suite.name + " " + test.test + " " + test.detail)
+		r.counts[test.outcome]++
+		switch {
+		case test.outcome == failed:
+			r.failures = append(r.failures, fmt.Sprintf("--- FAIL: %s\n%s", name, lastLines(test.output, excerpt)))
+		case test.outcome == skipped:
+			r.skips = append(r.skips, name)
+		case test.took >= slow:
+			r.times[name] = test.took
+		}
+	}
+	r.times[f.name] = f.took
+}
+
+func (r *report) finish() error {
+	for _, name := range r.skips {
+		fmt.Fprintln(r.out, "--- SKIP:", name)
+	}
+	for _, failure := range r.failures[:min(len(r.failures), mostFailures)] {
+		fmt.Fprintln(r.out, failure)
+	}
+	fmt.Fprintf(r.out, "%d passed, %d failed, %d skipped\n", r.counts[passed], r.counts[failed], r.counts[skipped])
+	if r.counts[failed] > 0 {
+		return errFailed
+	}
+	return nil
+}
+
+func lastLines(text string, count int) string {
+	lines := strings.Split(strings.TrimRight(text, "\n"), "\n")
+	lines = lines[max(len(lines)-count, 0):]
+	for i, line := range lines {
+		lines[i] = fmt.Sprintf("    %.240s", line)
+	}
+	return strings.Join(lines, "\n")
+}
