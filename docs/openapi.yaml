@@ -1066,7 +1066,7 @@ components:
           description: 'For message.sent: the sender''s id, identity and name. They are empty if the admin API sent it.'
         stays:
           $ref: '#/components/schemas/admin.Stays'
-          description: For room.ended, if anybody was still there.
+          description: For room.ended, if anybody was still there, and for room.stays.
         summary:
           $ref: '#/components/schemas/signal.Summary'
           description: For participant.left.
@@ -1378,11 +1378,11 @@ components:
       description: Stays are those that a meeting's end has ended.
       properties:
         omitted:
-          description: How many others there were.
+          description: How many others there were, whose summaries are lost. Only a worker of version 5 loses any.
           format: int64
           type: integer
         summaries:
-          description: As many as fit in one request, worst first.
+          description: As many as fit in one request, worst first. The rest go ahead of room.ended, in notices of the type room.stays.
           items:
             $ref: '#/components/schemas/signal.Summary'
           type: array
@@ -2029,6 +2029,9 @@ components:
         away_seconds:
           format: int64
           type: integer
+        brief:
+          description: Only the first five fields and usage are given, as for most people at the end of a large meeting.
+          type: boolean
         crashes:
           format: int64
           type: integer
@@ -2088,6 +2091,8 @@ components:
           type: integer
         uplink:
           $ref: '#/components/schemas/signal.Traffic'
+        usage:
+          $ref: '#/components/schemas/signal.Usage'
         vanished:
           description: Nothing came from the client at the end, so its last freezes and losses are missing.
           type: boolean
@@ -2152,6 +2157,24 @@ components:
         track:
           format: int64
           type: integer
+      type: object
+    signal.Usage:
+      description: Usage counts the SRTP and SRTCP between a person and the workers, without the headers of UDP and IP.
+      properties:
+        downlink_bytes:
+          format: uint64
+          type: string
+        estimated_bytes:
+          description: How many of those are estimates for what crashed workers had not logged.
+          format: uint64
+          type: string
+        since:
+          description: When the count began, which is later than the join if an upgrade was unfinished then.
+          format: date-time
+          type: string
+        uplink_bytes:
+          format: uint64
+          type: string
       type: object
   securitySchemes:
     adminToken:

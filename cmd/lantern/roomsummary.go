@@ -43,6 +43,8 @@ func showSummary(row func(...any), s *signalpb.Summary) {
 	row("Reconnects", s.GetReconnects())
 	row("Lost up", traffic(s.GetUplink()))
 	row("Lost down", traffic(s.GetDownlink()))
+	used := s.GetUsage()
+	row("Bytes", known(used != nil, "%d up, %d down", used.GetUplinkBytes(), used.GetDownlinkBytes())+when(used.GetEstimatedBytes() > 0, fmt.Sprintf(", of which %d are estimated", used.GetEstimatedBytes())))
 	row("Round trip", known(s.RoundTripMs != nil, "%d ms, at worst %d ms", s.GetRoundTripMs(), s.GetLongestRoundTripMs()))
 	row("Quality", fmt.Sprintf("fair for %d s, poor for %d s, away for %d s", s.GetFairSeconds(), s.GetPoorSeconds(), s.GetAwaySeconds()))
 	row("Handoffs", fmt.Sprintf("%d by drain, %d by crash", s.GetDrains(), s.GetCrashes())+when(s.LongestHandoffGapMs != nil, fmt.Sprintf(", longest gap %d ms", s.GetLongestHandoffGapMs())))

@@ -24,5 +24,14 @@ func (s *State) countHandoff(m *logpb.Member, claim *logpb.Claim) {
 		m.Drains++
 	default:
 		m.Crashes++
+		m.Tally = summary.AfterCrash(m.Tally, lastRanMs(claim))
 	}
+}
+
+// lastRanMs returns when the owner that a claim replaces was last known to run, or 0.
+func lastRanMs(claim *logpb.Claim) int64 {
+	if claim.SilenceUs == 0 {
+		return 0
+	}
+	return (claim.TimeUs - int64(claim.SilenceUs)) / 1000
 }

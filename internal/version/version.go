@@ -53,4 +53,6 @@ const (
 	Recipients = 6
 	// ShardDates has gateways date an undecided admin call by its shard's clock, in place of their own.
 	ShardDates = 6
+	// Usage has tallies count bytes.
+	Usage = 6
 )

@@ -15,6 +15,7 @@ import (
 
 const (
 	typeEnded = "room.ended"
+	typeStays = "room.stays"
 	// typeLost stands in for events that were given up. It has the id of the last of them.
 	typeLost = "events.lost"
 )
@@ -60,7 +61,7 @@ func (q *Queue) newNotice(kind string, epoch uint64, era uint32, entry *logpb.En
 	notice := &adminpb.Notice{Id: fmt.Sprintf("%016x-%016x", epoch, event.GetPosition()), Type: kind, Era: era, Event: event, Sender: entry.GetSender()}
 	notice.Recording = recording.In(entry).GetShown()
 	if all := entry.GetSummaries(); len(all) > 0 && kind == typeEnded {
-		notice.Stays = staysOf(entry)
+		notice.Stays = &adminpb.Stays{Summaries: all, Omitted: uint32(max(len(entry.GetStays())-len(all), 0))}
 	} else if len(all) > 0 {
 		notice.Summary = all[0]
 	}
@@ -68,21 +69,6 @@ func (q *Queue) newNotice(kind string, epoch uint64, era uint32, entry *logpb.En
 		notice.Time = timestamppb.New(time.UnixMicro(timeUs))
 	}
 	return Event{notice, sceneOf(epoch, entry)}
-}
-
-// staysOf lists as many of the summaries at a meeting's end as leave its notice within one request.
-func staysOf(entry *logpb.Entry) *adminpb.Stays {
-	const restOfRequest = 4 << 10
-	stays, left := &adminpb.Stays{}, maxBatchBytes-restOfRequest
-	for _, summary := range entry.GetSummaries() {
-		left -= sizeInList(summary)
-		if left < 0 {
-			break
-		}
-		stays.Summaries = append(stays.Summaries, summary)
-	}
-	stays.Omitted = uint32(len(entry.GetStays()) - len(stays.Summaries))
-	return stays
 }
 
 func lossThrough(last *adminpb.Notice) Event {

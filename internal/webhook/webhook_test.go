@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -300,16 +301,6 @@ func TestTheNextMeetingWaitsForTheEndOfOneThatTheStoreLost(t *testing.T) {
 	})
 }
 
-func TestTheEndOfALargeMeetingFitsOneRequest(t *testing.T) {
-	summary := &signalpb.Summary{Identity: strings.Repeat("\x01", 256)}
-	entry := &logpb.Entry{Stays: make([]*logpb.Stay, 3000), Summaries: slices.Repeat([]*signalpb.Summary{summary}, 200)}
-	notice := new(Queue).newNotice(typeEnded, 1, 1, entry).Notice
-	body, _ := encoding.Marshal(notice)
-	if listed := len(notice.Stays.Summaries); len(body) > maxBatchBytes || listed == 0 || listed+int(notice.Stays.Omitted) != 3000 {
-		t.Errorf("%d summaries take %d bytes, and %d are omitted", listed, len(body), notice.Stays.Omitted)
-	}
-}
-
 func TestNoBatchIsOverTheLimitWithItsEnvelope(t *testing.T) {
 	for size := 500; size < 540; size++ {
 		synctest.Test(t, func(t *testing.T) {
@@ -325,5 +316,28 @@ func TestNoBatchIsOverTheLimitWithItsEnvelope(t *testing.T) {
 				t.Errorf("with names of %d bytes, %d requests were too large and %d events came", size, e.tooLarge, handled)
 			}
 		})
+	}
+}
+
+func TestTheEndOfALargeMeetingBringsEverybodysSummaryOnceInRequestsThatFit(t *testing.T) {
+	entry := &logpb.Entry{Event: &signalpb.Event{Position: 9}, Stays: make([]*logpb.Stay, 3000)}
+	for id := range uint32(3000) {
+		entry.Summaries = append(entry.Summaries, &signalpb.Summary{Participant: id, Identity: strings.Repeat("\x01", 256)})
+	}
+	q := new(Queue)
+	requests := q.requests([]Event{q.newNotice(typeEnded, 1, 1, entry)})
+	lastID, seen := q.newNotice("participant.left", 1, 1, &logpb.Entry{Event: &signalpb.Event{Position: 8}}).Id, map[uint32]int{}
+	for i, request := range requests {
+		notice, isLast := request.Events[0], i == len(requests)-1
+		if body, _ := encoding.Marshal(request); len(body) > maxBatchBytes || notice.Id <= lastID || (notice.Type == typeEnded) != isLast || notice.Stays.Omitted != 0 {
+			t.Errorf("request %d has %d bytes, the type %s and the id %s after %s", i, len(body), notice.Type, notice.Id, lastID)
+		}
+		for _, summary := range notice.Stays.Summaries {
+			seen[summary.Participant]++
+		}
+		lastID = notice.Id
+	}
+	if worst := requests[len(requests)-1].Events[0].Stays.Summaries[0]; len(seen) != 3000 || slices.Max(slices.Collect(maps.Values(seen))) != 1 || worst.Participant != 0 {
+		t.Errorf("%d people have summaries, and room.ended begins with %d", len(seen), worst.Participant)
 	}
 }

@@ -1529,7 +1529,7 @@ type Notice struct {
 	Sender *signalpb.Participant `protobuf:"bytes,180,opt,name=sender,proto3" json:"sender,omitempty"`
 	// For participant.left.
 	Summary *signalpb.Summary `protobuf:"bytes,410,opt,name=summary,proto3" json:"summary,omitempty"`
-	// For room.ended, if anybody was still there.
+	// For room.ended, if anybody was still there, and for room.stays.
 	Stays *Stays `protobuf:"bytes,411,opt,name=stays,proto3" json:"stays,omitempty"`
 	// For a message.sent that is too large for one request, and so has only a part of the message's data.
 	Piece         *Piece `protobuf:"bytes,412,opt,name=piece,proto3" json:"piece,omitempty"`
@@ -1695,9 +1695,9 @@ func (x *Piece) GetOf() uint32 {
 // Stays are those that a meeting's end has ended.
 type Stays struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// As many as fit in one request, worst first.
+	// As many as fit in one request, worst first. The rest go ahead of room.ended, in notices of the type room.stays.
 	Summaries []*signalpb.Summary `protobuf:"bytes,1,rep,name=summaries,proto3" json:"summaries,omitempty"`
-	// How many others there were.
+	// How many others there were, whose summaries are lost. Only a worker of version 5 loses any.
 	Omitted       uint32 `protobuf:"varint,2,opt,name=omitted,proto3" json:"omitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

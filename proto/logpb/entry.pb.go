@@ -63,7 +63,7 @@ type Entry struct {
 	//	*Entry_ExpectsMovers
 	//	*Entry_Arrived
 	Detail isEntry_Detail `protobuf_oneof:"detail"`
-	// With a left event, that of the stay. With an ended event, those of the worst stays, worst first. No decision depends on them.
+	// With a left event, that of the stay. With an ended event, those of all stays, worst first. No decision depends on them.
 	Summaries []*signalpb.Summary `protobuf:"bytes,411,rep,name=summaries,proto3" json:"summaries,omitempty"`
 	// With the join of somebody who was moved here: what holds for her, in place of the room's own record. From version 5.
 	Brought *Former `protobuf:"bytes,181,opt,name=brought,proto3" json:"brought,omitempty"`
@@ -1068,9 +1068,11 @@ type Tally struct {
 	LongestHandoffGapMs uint32            `protobuf:"varint,14,opt,name=longest_handoff_gap_ms,json=longestHandoffGapMs,proto3" json:"longest_handoff_gap_ms,omitempty"`
 	Freezes             *signalpb.Freezes `protobuf:"bytes,15,opt,name=freezes,proto3" json:"freezes,omitempty"`
 	// The number of the last FreezeReport that is counted.
-	LastReport    uint32 `protobuf:"varint,16,opt,name=last_report,json=lastReport,proto3" json:"last_report,omitempty"`
-	Relayed       bool   `protobuf:"varint,17,opt,name=relayed,proto3" json:"relayed,omitempty"`
-	Reconnects    uint32 `protobuf:"varint,18,opt,name=reconnects,proto3" json:"reconnects,omitempty"`
+	LastReport uint32 `protobuf:"varint,16,opt,name=last_report,json=lastReport,proto3" json:"last_report,omitempty"`
+	Relayed    bool   `protobuf:"varint,17,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	Reconnects uint32 `protobuf:"varint,18,opt,name=reconnects,proto3" json:"reconnects,omitempty"`
+	// From version 6.
+	Usage         *Usage `protobuf:"bytes,19,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1231,6 +1233,108 @@ func (x *Tally) GetReconnects() uint32 {
 	return 0
 }
 
+func (x *Tally) GetUsage() *Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+// Usage counts bytes between two times on the shard's clock.
+type Usage struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Uplink    uint64                 `protobuf:"varint,1,opt,name=uplink,proto3" json:"uplink,omitempty"`
+	Downlink  uint64                 `protobuf:"varint,2,opt,name=downlink,proto3" json:"downlink,omitempty"`
+	Estimated uint64                 `protobuf:"varint,3,opt,name=estimated,proto3" json:"estimated,omitempty"`
+	// Only in a stay's first.
+	FromMs int64 `protobuf:"varint,4,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	ToMs   int64 `protobuf:"varint,5,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
+	// In bytes a second, at to_ms.
+	UplinkRate    uint64 `protobuf:"varint,6,opt,name=uplink_rate,json=uplinkRate,proto3" json:"uplink_rate,omitempty"`
+	DownlinkRate  uint64 `protobuf:"varint,7,opt,name=downlink_rate,json=downlinkRate,proto3" json:"downlink_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Usage) Reset() {
+	*x = Usage{}
+	mi := &file_logpb_entry_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Usage) ProtoMessage() {}
+
+func (x *Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
+func (*Usage) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Usage) GetUplink() uint64 {
+	if x != nil {
+		return x.Uplink
+	}
+	return 0
+}
+
+func (x *Usage) GetDownlink() uint64 {
+	if x != nil {
+		return x.Downlink
+	}
+	return 0
+}
+
+func (x *Usage) GetEstimated() uint64 {
+	if x != nil {
+		return x.Estimated
+	}
+	return 0
+}
+
+func (x *Usage) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *Usage) GetToMs() int64 {
+	if x != nil {
+		return x.ToMs
+	}
+	return 0
+}
+
+func (x *Usage) GetUplinkRate() uint64 {
+	if x != nil {
+		return x.UplinkRate
+	}
+	return 0
+}
+
+func (x *Usage) GetDownlinkRate() uint64 {
+	if x != nil {
+		return x.DownlinkRate
+	}
+	return 0
+}
+
 // Scene is what a webhook may need to say about an event, and a later owner could not tell from the event alone.
 type Scene struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1247,7 +1351,7 @@ type Scene struct {
 
 func (x *Scene) Reset() {
 	*x = Scene{}
-	mi := &file_logpb_entry_proto_msgTypes[7]
+	mi := &file_logpb_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1363,7 @@ func (x *Scene) String() string {
 func (*Scene) ProtoMessage() {}
 
 func (x *Scene) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[7]
+	mi := &file_logpb_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1376,7 @@ func (x *Scene) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scene.ProtoReflect.Descriptor instead.
 func (*Scene) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{7}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Scene) GetRoster() *signalpb.Roster {
@@ -1327,7 +1431,7 @@ type Recording struct {
 
 func (x *Recording) Reset() {
 	*x = Recording{}
-	mi := &file_logpb_entry_proto_msgTypes[8]
+	mi := &file_logpb_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1443,7 @@ func (x *Recording) String() string {
 func (*Recording) ProtoMessage() {}
 
 func (x *Recording) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[8]
+	mi := &file_logpb_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1456,7 @@ func (x *Recording) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recording.ProtoReflect.Descriptor instead.
 func (*Recording) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{8}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Recording) GetShown() *adminpb.Recording {
@@ -1425,7 +1529,7 @@ type Saved struct {
 
 func (x *Saved) Reset() {
 	*x = Saved{}
-	mi := &file_logpb_entry_proto_msgTypes[9]
+	mi := &file_logpb_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1541,7 @@ func (x *Saved) String() string {
 func (*Saved) ProtoMessage() {}
 
 func (x *Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[9]
+	mi := &file_logpb_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1554,7 @@ func (x *Saved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Saved.ProtoReflect.Descriptor instead.
 func (*Saved) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{9}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Saved) GetMetadata() string {
@@ -1504,7 +1608,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_logpb_entry_proto_msgTypes[10]
+	mi := &file_logpb_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1620,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[10]
+	mi := &file_logpb_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1633,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{10}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Timeline) GetStarted() *Moment {
@@ -1593,7 +1697,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1709,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1722,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Moment) GetPosition() uint64 {
@@ -1647,7 +1751,7 @@ type Saving struct {
 
 func (x *Saving) Reset() {
 	*x = Saving{}
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1763,7 @@ func (x *Saving) String() string {
 func (*Saving) ProtoMessage() {}
 
 func (x *Saving) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1776,7 @@ func (x *Saving) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Saving.ProtoReflect.Descriptor instead.
 func (*Saving) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Saving) GetSaved() *Saved {
@@ -1706,7 +1810,7 @@ type Stay struct {
 
 func (x *Stay) Reset() {
 	*x = Stay{}
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1822,7 @@ func (x *Stay) String() string {
 func (*Stay) ProtoMessage() {}
 
 func (x *Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1835,7 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stay.ProtoReflect.Descriptor instead.
 func (*Stay) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Stay) GetParticipant() uint32 {
@@ -1806,7 +1910,7 @@ type Arrivals struct {
 
 func (x *Arrivals) Reset() {
 	*x = Arrivals{}
-	mi := &file_logpb_entry_proto_msgTypes[14]
+	mi := &file_logpb_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1922,7 @@ func (x *Arrivals) String() string {
 func (*Arrivals) ProtoMessage() {}
 
 func (x *Arrivals) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[14]
+	mi := &file_logpb_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1935,7 @@ func (x *Arrivals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrivals.ProtoReflect.Descriptor instead.
 func (*Arrivals) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{14}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Arrivals) GetHorizonUs() int64 {
@@ -1896,7 +2000,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2012,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2025,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Presence) GetMediaOnly() []uint32 {
@@ -1956,7 +2060,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2072,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2085,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Absence) GetParticipant() uint32 {
@@ -2018,7 +2122,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2134,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2147,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Settings) GetVersion() uint32 {
@@ -2130,7 +2234,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2246,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2259,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Credentials) GetSecretHash() []byte {
@@ -2283,7 +2387,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2399,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2412,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Override) GetSigned() *signalpb.Grants {
@@ -2376,7 +2480,7 @@ type Superseded struct {
 
 func (x *Superseded) Reset() {
 	*x = Superseded{}
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2492,7 @@ func (x *Superseded) String() string {
 func (*Superseded) ProtoMessage() {}
 
 func (x *Superseded) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,7 +2505,7 @@ func (x *Superseded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Superseded.ProtoReflect.Descriptor instead.
 func (*Superseded) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Superseded) GetDenials() *signalpb.GrantsChange {
@@ -2448,7 +2552,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2460,7 +2564,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2577,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Ruling) GetValue() string {
@@ -2520,7 +2624,7 @@ type Guest struct {
 
 func (x *Guest) Reset() {
 	*x = Guest{}
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2636,7 @@ func (x *Guest) String() string {
 func (*Guest) ProtoMessage() {}
 
 func (x *Guest) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2649,7 @@ func (x *Guest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guest.ProtoReflect.Descriptor instead.
 func (*Guest) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Guest) GetGuest() *signalpb.Guest {
@@ -2599,7 +2703,7 @@ type Exit struct {
 
 func (x *Exit) Reset() {
 	*x = Exit{}
-	mi := &file_logpb_entry_proto_msgTypes[23]
+	mi := &file_logpb_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2715,7 @@ func (x *Exit) String() string {
 func (*Exit) ProtoMessage() {}
 
 func (x *Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[23]
+	mi := &file_logpb_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2728,7 @@ func (x *Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exit.ProtoReflect.Descriptor instead.
 func (*Exit) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{23}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Exit) GetIdentity() string {
@@ -2669,7 +2773,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_logpb_entry_proto_msgTypes[24]
+	mi := &file_logpb_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2785,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[24]
+	mi := &file_logpb_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2798,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{24}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Keys) GetParticipant() uint32 {
@@ -2728,7 +2832,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_logpb_entry_proto_msgTypes[25]
+	mi := &file_logpb_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2844,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[25]
+	mi := &file_logpb_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2857,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{25}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Checkpoint) GetProgress() []*Progress {
@@ -2785,7 +2889,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_logpb_entry_proto_msgTypes[26]
+	mi := &file_logpb_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +2901,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[26]
+	mi := &file_logpb_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +2914,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{26}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Progress) GetParticipant() uint32 {
@@ -2900,7 +3004,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_logpb_entry_proto_msgTypes[27]
+	mi := &file_logpb_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2912,7 +3016,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[27]
+	mi := &file_logpb_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2925,7 +3029,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{27}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Slot) GetNumber() uint32 {
@@ -3046,7 +3150,7 @@ type Mapping struct {
 
 func (x *Mapping) Reset() {
 	*x = Mapping{}
-	mi := &file_logpb_entry_proto_msgTypes[28]
+	mi := &file_logpb_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3058,7 +3162,7 @@ func (x *Mapping) String() string {
 func (*Mapping) ProtoMessage() {}
 
 func (x *Mapping) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[28]
+	mi := &file_logpb_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3071,7 +3175,7 @@ func (x *Mapping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mapping.ProtoReflect.Descriptor instead.
 func (*Mapping) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{28}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Mapping) GetTrack() uint32 {
@@ -3144,7 +3248,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_logpb_entry_proto_msgTypes[29]
+	mi := &file_logpb_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3156,7 +3260,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[29]
+	mi := &file_logpb_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3169,7 +3273,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{29}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Block) GetFloor() uint64 {
@@ -3232,7 +3336,7 @@ type Inbound struct {
 
 func (x *Inbound) Reset() {
 	*x = Inbound{}
-	mi := &file_logpb_entry_proto_msgTypes[30]
+	mi := &file_logpb_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3348,7 @@ func (x *Inbound) String() string {
 func (*Inbound) ProtoMessage() {}
 
 func (x *Inbound) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[30]
+	mi := &file_logpb_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3257,7 +3361,7 @@ func (x *Inbound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inbound.ProtoReflect.Descriptor instead.
 func (*Inbound) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{30}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Inbound) GetSsrc() uint32 {
@@ -3474,7 +3578,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_logpb_entry_proto_msgTypes[31]
+	mi := &file_logpb_entry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3486,7 +3590,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[31]
+	mi := &file_logpb_entry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3499,7 +3603,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{31}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *State) GetPosition() uint64 {
@@ -3856,7 +3960,7 @@ type Tenure struct {
 
 func (x *Tenure) Reset() {
 	*x = Tenure{}
-	mi := &file_logpb_entry_proto_msgTypes[32]
+	mi := &file_logpb_entry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3868,7 +3972,7 @@ func (x *Tenure) String() string {
 func (*Tenure) ProtoMessage() {}
 
 func (x *Tenure) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[32]
+	mi := &file_logpb_entry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3881,7 +3985,7 @@ func (x *Tenure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
 func (*Tenure) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{32}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Tenure) GetEpoch() uint64 {
@@ -3915,7 +4019,7 @@ type Predecessor struct {
 
 func (x *Predecessor) Reset() {
 	*x = Predecessor{}
-	mi := &file_logpb_entry_proto_msgTypes[33]
+	mi := &file_logpb_entry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3927,7 +4031,7 @@ func (x *Predecessor) String() string {
 func (*Predecessor) ProtoMessage() {}
 
 func (x *Predecessor) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[33]
+	mi := &file_logpb_entry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3940,7 +4044,7 @@ func (x *Predecessor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Predecessor.ProtoReflect.Descriptor instead.
 func (*Predecessor) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{33}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Predecessor) GetWorker() *Worker {
@@ -3989,7 +4093,7 @@ type Break struct {
 
 func (x *Break) Reset() {
 	*x = Break{}
-	mi := &file_logpb_entry_proto_msgTypes[34]
+	mi := &file_logpb_entry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4001,7 +4105,7 @@ func (x *Break) String() string {
 func (*Break) ProtoMessage() {}
 
 func (x *Break) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[34]
+	mi := &file_logpb_entry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4014,7 +4118,7 @@ func (x *Break) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Break.ProtoReflect.Descriptor instead.
 func (*Break) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{34}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Break) GetEpoch() uint64 {
@@ -4075,7 +4179,7 @@ type Former struct {
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_logpb_entry_proto_msgTypes[35]
+	mi := &file_logpb_entry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4087,7 +4191,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[35]
+	mi := &file_logpb_entry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4100,7 +4204,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{35}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Former) GetIdentity() string {
@@ -4270,7 +4374,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_logpb_entry_proto_msgTypes[36]
+	mi := &file_logpb_entry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4282,7 +4386,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[36]
+	mi := &file_logpb_entry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4295,7 +4399,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{36}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Removal) GetIdentity() string {
@@ -4356,7 +4460,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_logpb_entry_proto_msgTypes[37]
+	mi := &file_logpb_entry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4368,7 +4472,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[37]
+	mi := &file_logpb_entry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4381,7 +4485,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{37}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Command) GetId() uint64 {
@@ -4479,7 +4583,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_logpb_entry_proto_msgTypes[38]
+	mi := &file_logpb_entry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4491,7 +4595,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[38]
+	mi := &file_logpb_entry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4504,7 +4608,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{38}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Member) GetParticipant() *signalpb.Participant {
@@ -4721,7 +4825,7 @@ type Movers_Mover struct {
 
 func (x *Movers_Mover) Reset() {
 	*x = Movers_Mover{}
-	mi := &file_logpb_entry_proto_msgTypes[39]
+	mi := &file_logpb_entry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4733,7 +4837,7 @@ func (x *Movers_Mover) String() string {
 func (*Movers_Mover) ProtoMessage() {}
 
 func (x *Movers_Mover) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[39]
+	mi := &file_logpb_entry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4849,7 +4953,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x19\n" +
 	"\bmoved_us\x18\x02 \x01(\x03R\amovedUs\"7\n" +
 	"\aTallies\x12,\n" +
-	"\atallies\x18\x01 \x03(\v2\x12.lantern.log.TallyR\atallies\"\x85\x05\n" +
+	"\atallies\x18\x01 \x03(\v2\x12.lantern.log.TallyR\atallies\"\xaf\x05\n" +
 	"\x05Tally\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x1f\n" +
 	"\vmeasured_ms\x18\x02 \x01(\x04R\n" +
@@ -4875,7 +4979,17 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\arelayed\x18\x11 \x01(\bR\arelayed\x12\x1e\n" +
 	"\n" +
 	"reconnects\x18\x12 \x01(\rR\n" +
-	"reconnects\"\x9a\x01\n" +
+	"reconnects\x12(\n" +
+	"\x05usage\x18\x13 \x01(\v2\x12.lantern.log.UsageR\x05usage\"\xcd\x01\n" +
+	"\x05Usage\x12\x16\n" +
+	"\x06uplink\x18\x01 \x01(\x04R\x06uplink\x12\x1a\n" +
+	"\bdownlink\x18\x02 \x01(\x04R\bdownlink\x12\x1c\n" +
+	"\testimated\x18\x03 \x01(\x04R\testimated\x12\x17\n" +
+	"\afrom_ms\x18\x04 \x01(\x03R\x06fromMs\x12\x13\n" +
+	"\x05to_ms\x18\x05 \x01(\x03R\x04toMs\x12\x1f\n" +
+	"\vuplink_rate\x18\x06 \x01(\x04R\n" +
+	"uplinkRate\x12#\n" +
+	"\rdownlink_rate\x18\a \x01(\x04R\fdownlinkRate\"\x9a\x01\n" +
 	"\x05Scene\x12.\n" +
 	"\x06roster\x18\x01 \x01(\v2\x16.lantern.signal.RosterR\x06roster\x12\x1d\n" +
 	"\n" +
@@ -5263,7 +5377,7 @@ func file_logpb_entry_proto_rawDescGZIP() []byte {
 	return file_logpb_entry_proto_rawDescData
 }
 
-var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_logpb_entry_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: lantern.log.Entry
 	(*Moving)(nil),                // 1: lantern.log.Moving
@@ -5272,169 +5386,171 @@ var file_logpb_entry_proto_goTypes = []any{
 	(*Movers)(nil),                // 4: lantern.log.Movers
 	(*Tallies)(nil),               // 5: lantern.log.Tallies
 	(*Tally)(nil),                 // 6: lantern.log.Tally
-	(*Scene)(nil),                 // 7: lantern.log.Scene
-	(*Recording)(nil),             // 8: lantern.log.Recording
-	(*Saved)(nil),                 // 9: lantern.log.Saved
-	(*Timeline)(nil),              // 10: lantern.log.Timeline
-	(*Moment)(nil),                // 11: lantern.log.Moment
-	(*Saving)(nil),                // 12: lantern.log.Saving
-	(*Stay)(nil),                  // 13: lantern.log.Stay
-	(*Arrivals)(nil),              // 14: lantern.log.Arrivals
-	(*Presence)(nil),              // 15: lantern.log.Presence
-	(*Absence)(nil),               // 16: lantern.log.Absence
-	(*Settings)(nil),              // 17: lantern.log.Settings
-	(*Credentials)(nil),           // 18: lantern.log.Credentials
-	(*Override)(nil),              // 19: lantern.log.Override
-	(*Superseded)(nil),            // 20: lantern.log.Superseded
-	(*Ruling)(nil),                // 21: lantern.log.Ruling
-	(*Guest)(nil),                 // 22: lantern.log.Guest
-	(*Exit)(nil),                  // 23: lantern.log.Exit
-	(*Keys)(nil),                  // 24: lantern.log.Keys
-	(*Checkpoint)(nil),            // 25: lantern.log.Checkpoint
-	(*Progress)(nil),              // 26: lantern.log.Progress
-	(*Slot)(nil),                  // 27: lantern.log.Slot
-	(*Mapping)(nil),               // 28: lantern.log.Mapping
-	(*Block)(nil),                 // 29: lantern.log.Block
-	(*Inbound)(nil),               // 30: lantern.log.Inbound
-	(*State)(nil),                 // 31: lantern.log.State
-	(*Tenure)(nil),                // 32: lantern.log.Tenure
-	(*Predecessor)(nil),           // 33: lantern.log.Predecessor
-	(*Break)(nil),                 // 34: lantern.log.Break
-	(*Former)(nil),                // 35: lantern.log.Former
-	(*Removal)(nil),               // 36: lantern.log.Removal
-	(*Command)(nil),               // 37: lantern.log.Command
-	(*Member)(nil),                // 38: lantern.log.Member
-	(*Movers_Mover)(nil),          // 39: lantern.log.Movers.Mover
-	nil,                           // 40: lantern.log.Override.SetUsEntry
-	nil,                           // 41: lantern.log.Superseded.GivenUsEntry
-	nil,                           // 42: lantern.log.Former.AdminAttributesEntry
-	nil,                           // 43: lantern.log.Former.RulingsEntry
-	nil,                           // 44: lantern.log.Member.RulingsEntry
-	(*signalpb.Event)(nil),        // 45: lantern.signal.Event
-	(*signalpb.Transport)(nil),    // 46: lantern.signal.Transport
-	(*signalpb.Summary)(nil),      // 47: lantern.signal.Summary
-	(*signalpb.Participant)(nil),  // 48: lantern.signal.Participant
-	(*signalpb.Grants)(nil),       // 49: lantern.signal.Grants
-	(*signalpb.Freezes)(nil),      // 50: lantern.signal.Freezes
-	(*signalpb.Roster)(nil),       // 51: lantern.signal.Roster
-	(*adminpb.Recording)(nil),     // 52: lantern.admin.Recording
-	(*signalpb.Policy)(nil),       // 53: lantern.signal.Policy
-	(*signalpb.GrantsChange)(nil), // 54: lantern.signal.GrantsChange
-	(*signalpb.Guest)(nil),        // 55: lantern.signal.Guest
-	(*signalpb.Track)(nil),        // 56: lantern.signal.Track
-	(signalpb.End_Reason)(0),      // 57: lantern.signal.End.Reason
-	(*Worker)(nil),                // 58: lantern.log.Worker
-	(signalpb.Source)(0),          // 59: lantern.signal.Source
-	(*signalpb.Subscription)(nil), // 60: lantern.signal.Subscription
-	(signalpb.SlotKind)(0),        // 61: lantern.signal.SlotKind
+	(*Usage)(nil),                 // 7: lantern.log.Usage
+	(*Scene)(nil),                 // 8: lantern.log.Scene
+	(*Recording)(nil),             // 9: lantern.log.Recording
+	(*Saved)(nil),                 // 10: lantern.log.Saved
+	(*Timeline)(nil),              // 11: lantern.log.Timeline
+	(*Moment)(nil),                // 12: lantern.log.Moment
+	(*Saving)(nil),                // 13: lantern.log.Saving
+	(*Stay)(nil),                  // 14: lantern.log.Stay
+	(*Arrivals)(nil),              // 15: lantern.log.Arrivals
+	(*Presence)(nil),              // 16: lantern.log.Presence
+	(*Absence)(nil),               // 17: lantern.log.Absence
+	(*Settings)(nil),              // 18: lantern.log.Settings
+	(*Credentials)(nil),           // 19: lantern.log.Credentials
+	(*Override)(nil),              // 20: lantern.log.Override
+	(*Superseded)(nil),            // 21: lantern.log.Superseded
+	(*Ruling)(nil),                // 22: lantern.log.Ruling
+	(*Guest)(nil),                 // 23: lantern.log.Guest
+	(*Exit)(nil),                  // 24: lantern.log.Exit
+	(*Keys)(nil),                  // 25: lantern.log.Keys
+	(*Checkpoint)(nil),            // 26: lantern.log.Checkpoint
+	(*Progress)(nil),              // 27: lantern.log.Progress
+	(*Slot)(nil),                  // 28: lantern.log.Slot
+	(*Mapping)(nil),               // 29: lantern.log.Mapping
+	(*Block)(nil),                 // 30: lantern.log.Block
+	(*Inbound)(nil),               // 31: lantern.log.Inbound
+	(*State)(nil),                 // 32: lantern.log.State
+	(*Tenure)(nil),                // 33: lantern.log.Tenure
+	(*Predecessor)(nil),           // 34: lantern.log.Predecessor
+	(*Break)(nil),                 // 35: lantern.log.Break
+	(*Former)(nil),                // 36: lantern.log.Former
+	(*Removal)(nil),               // 37: lantern.log.Removal
+	(*Command)(nil),               // 38: lantern.log.Command
+	(*Member)(nil),                // 39: lantern.log.Member
+	(*Movers_Mover)(nil),          // 40: lantern.log.Movers.Mover
+	nil,                           // 41: lantern.log.Override.SetUsEntry
+	nil,                           // 42: lantern.log.Superseded.GivenUsEntry
+	nil,                           // 43: lantern.log.Former.AdminAttributesEntry
+	nil,                           // 44: lantern.log.Former.RulingsEntry
+	nil,                           // 45: lantern.log.Member.RulingsEntry
+	(*signalpb.Event)(nil),        // 46: lantern.signal.Event
+	(*signalpb.Transport)(nil),    // 47: lantern.signal.Transport
+	(*signalpb.Summary)(nil),      // 48: lantern.signal.Summary
+	(*signalpb.Participant)(nil),  // 49: lantern.signal.Participant
+	(*signalpb.Grants)(nil),       // 50: lantern.signal.Grants
+	(*signalpb.Freezes)(nil),      // 51: lantern.signal.Freezes
+	(*signalpb.Roster)(nil),       // 52: lantern.signal.Roster
+	(*adminpb.Recording)(nil),     // 53: lantern.admin.Recording
+	(*signalpb.Policy)(nil),       // 54: lantern.signal.Policy
+	(*signalpb.GrantsChange)(nil), // 55: lantern.signal.GrantsChange
+	(*signalpb.Guest)(nil),        // 56: lantern.signal.Guest
+	(*signalpb.Track)(nil),        // 57: lantern.signal.Track
+	(signalpb.End_Reason)(0),      // 58: lantern.signal.End.Reason
+	(*Worker)(nil),                // 59: lantern.log.Worker
+	(signalpb.Source)(0),          // 60: lantern.signal.Source
+	(*signalpb.Subscription)(nil), // 61: lantern.signal.Subscription
+	(signalpb.SlotKind)(0),        // 62: lantern.signal.SlotKind
 }
 var file_logpb_entry_proto_depIdxs = []int32{
-	45,  // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
-	17,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
-	18,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
-	46,  // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
-	24,  // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
-	25,  // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
-	15,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
-	19,  // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
-	22,  // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
-	35,  // 9: lantern.log.Entry.recovered:type_name -> lantern.log.Former
-	8,   // 10: lantern.log.Entry.recording:type_name -> lantern.log.Recording
+	46,  // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
+	18,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
+	19,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
+	47,  // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
+	25,  // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
+	26,  // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
+	16,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
+	20,  // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
+	23,  // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
+	36,  // 9: lantern.log.Entry.recovered:type_name -> lantern.log.Former
+	9,   // 10: lantern.log.Entry.recording:type_name -> lantern.log.Recording
 	1,   // 11: lantern.log.Entry.moving:type_name -> lantern.log.Moving
 	5,   // 12: lantern.log.Entry.tallies:type_name -> lantern.log.Tallies
 	4,   // 13: lantern.log.Entry.arrived:type_name -> lantern.log.Movers
-	47,  // 14: lantern.log.Entry.summaries:type_name -> lantern.signal.Summary
-	35,  // 15: lantern.log.Entry.brought:type_name -> lantern.log.Former
-	48,  // 16: lantern.log.Entry.sender:type_name -> lantern.signal.Participant
-	13,  // 17: lantern.log.Entry.stays:type_name -> lantern.log.Stay
-	12,  // 18: lantern.log.Entry.saving:type_name -> lantern.log.Saving
-	7,   // 19: lantern.log.Entry.scene:type_name -> lantern.log.Scene
-	19,  // 20: lantern.log.Moving.override:type_name -> lantern.log.Override
-	48,  // 21: lantern.log.Pass.participant:type_name -> lantern.signal.Participant
-	49,  // 22: lantern.log.Pass.grants:type_name -> lantern.signal.Grants
-	35,  // 23: lantern.log.Pass.decided:type_name -> lantern.log.Former
+	48,  // 14: lantern.log.Entry.summaries:type_name -> lantern.signal.Summary
+	36,  // 15: lantern.log.Entry.brought:type_name -> lantern.log.Former
+	49,  // 16: lantern.log.Entry.sender:type_name -> lantern.signal.Participant
+	14,  // 17: lantern.log.Entry.stays:type_name -> lantern.log.Stay
+	13,  // 18: lantern.log.Entry.saving:type_name -> lantern.log.Saving
+	8,   // 19: lantern.log.Entry.scene:type_name -> lantern.log.Scene
+	20,  // 20: lantern.log.Moving.override:type_name -> lantern.log.Override
+	49,  // 21: lantern.log.Pass.participant:type_name -> lantern.signal.Participant
+	50,  // 22: lantern.log.Pass.grants:type_name -> lantern.signal.Grants
+	36,  // 23: lantern.log.Pass.decided:type_name -> lantern.log.Former
 	2,   // 24: lantern.log.KeptPass.pass:type_name -> lantern.log.Pass
-	39,  // 25: lantern.log.Movers.people:type_name -> lantern.log.Movers.Mover
+	40,  // 25: lantern.log.Movers.people:type_name -> lantern.log.Movers.Mover
 	6,   // 26: lantern.log.Tallies.tallies:type_name -> lantern.log.Tally
-	50,  // 27: lantern.log.Tally.freezes:type_name -> lantern.signal.Freezes
-	51,  // 28: lantern.log.Scene.roster:type_name -> lantern.signal.Roster
-	52,  // 29: lantern.log.Recording.shown:type_name -> lantern.admin.Recording
-	53,  // 30: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
-	10,  // 31: lantern.log.Saved.timeline:type_name -> lantern.log.Timeline
-	11,  // 32: lantern.log.Timeline.started:type_name -> lantern.log.Moment
-	11,  // 33: lantern.log.Timeline.detached:type_name -> lantern.log.Moment
-	11,  // 34: lantern.log.Timeline.ended:type_name -> lantern.log.Moment
-	11,  // 35: lantern.log.Timeline.configured:type_name -> lantern.log.Moment
-	9,   // 36: lantern.log.Saving.saved:type_name -> lantern.log.Saved
-	49,  // 37: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
-	16,  // 38: lantern.log.Presence.absences:type_name -> lantern.log.Absence
-	49,  // 39: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
-	46,  // 40: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
-	19,  // 41: lantern.log.Credentials.override:type_name -> lantern.log.Override
-	49,  // 42: lantern.log.Override.signed:type_name -> lantern.signal.Grants
-	54,  // 43: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
-	49,  // 44: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
-	20,  // 45: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
-	40,  // 46: lantern.log.Override.set_us:type_name -> lantern.log.Override.SetUsEntry
-	54,  // 47: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
-	49,  // 48: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
-	41,  // 49: lantern.log.Superseded.given_us:type_name -> lantern.log.Superseded.GivenUsEntry
-	55,  // 50: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
-	49,  // 51: lantern.log.Guest.grants:type_name -> lantern.signal.Grants
-	26,  // 52: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
-	27,  // 53: lantern.log.Progress.slots:type_name -> lantern.log.Slot
-	30,  // 54: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
-	29,  // 55: lantern.log.Slot.media:type_name -> lantern.log.Block
-	29,  // 56: lantern.log.Slot.rtx:type_name -> lantern.log.Block
-	29,  // 57: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
-	28,  // 58: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
-	17,  // 59: lantern.log.State.settings:type_name -> lantern.log.Settings
-	38,  // 60: lantern.log.State.members:type_name -> lantern.log.Member
-	56,  // 61: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	37,  // 62: lantern.log.State.commands:type_name -> lantern.log.Command
-	57,  // 63: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
-	36,  // 64: lantern.log.State.removals:type_name -> lantern.log.Removal
-	35,  // 65: lantern.log.State.formers:type_name -> lantern.log.Former
-	53,  // 66: lantern.log.State.policy:type_name -> lantern.signal.Policy
-	22,  // 67: lantern.log.State.guests:type_name -> lantern.log.Guest
-	14,  // 68: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
-	34,  // 69: lantern.log.State.breaks:type_name -> lantern.log.Break
-	35,  // 70: lantern.log.State.decided:type_name -> lantern.log.Former
-	55,  // 71: lantern.log.State.returning:type_name -> lantern.signal.Guest
-	33,  // 72: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
-	35,  // 73: lantern.log.State.sleepers:type_name -> lantern.log.Former
-	32,  // 74: lantern.log.State.tenures:type_name -> lantern.log.Tenure
-	35,  // 75: lantern.log.State.continued:type_name -> lantern.log.Former
-	9,   // 76: lantern.log.State.saved:type_name -> lantern.log.Saved
-	8,   // 77: lantern.log.State.recordings:type_name -> lantern.log.Recording
-	3,   // 78: lantern.log.State.passes:type_name -> lantern.log.KeptPass
-	23,  // 79: lantern.log.State.stay_exits:type_name -> lantern.log.Exit
-	23,  // 80: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
-	10,  // 81: lantern.log.State.timeline:type_name -> lantern.log.Timeline
-	58,  // 82: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
-	42,  // 83: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
-	19,  // 84: lantern.log.Former.override:type_name -> lantern.log.Override
-	59,  // 85: lantern.log.Former.silenced:type_name -> lantern.signal.Source
-	49,  // 86: lantern.log.Former.grants:type_name -> lantern.signal.Grants
-	43,  // 87: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
-	45,  // 88: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	48,  // 89: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	18,  // 90: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	60,  // 91: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	26,  // 92: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	19,  // 93: lantern.log.Member.override:type_name -> lantern.log.Override
-	59,  // 94: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	59,  // 95: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	61,  // 96: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
-	6,   // 97: lantern.log.Member.tally:type_name -> lantern.log.Tally
-	44,  // 98: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
-	21,  // 99: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
-	21,  // 100: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
-	101, // [101:101] is the sub-list for method output_type
-	101, // [101:101] is the sub-list for method input_type
-	101, // [101:101] is the sub-list for extension type_name
-	101, // [101:101] is the sub-list for extension extendee
-	0,   // [0:101] is the sub-list for field type_name
+	51,  // 27: lantern.log.Tally.freezes:type_name -> lantern.signal.Freezes
+	7,   // 28: lantern.log.Tally.usage:type_name -> lantern.log.Usage
+	52,  // 29: lantern.log.Scene.roster:type_name -> lantern.signal.Roster
+	53,  // 30: lantern.log.Recording.shown:type_name -> lantern.admin.Recording
+	54,  // 31: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
+	11,  // 32: lantern.log.Saved.timeline:type_name -> lantern.log.Timeline
+	12,  // 33: lantern.log.Timeline.started:type_name -> lantern.log.Moment
+	12,  // 34: lantern.log.Timeline.detached:type_name -> lantern.log.Moment
+	12,  // 35: lantern.log.Timeline.ended:type_name -> lantern.log.Moment
+	12,  // 36: lantern.log.Timeline.configured:type_name -> lantern.log.Moment
+	10,  // 37: lantern.log.Saving.saved:type_name -> lantern.log.Saved
+	50,  // 38: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
+	17,  // 39: lantern.log.Presence.absences:type_name -> lantern.log.Absence
+	50,  // 40: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
+	47,  // 41: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
+	20,  // 42: lantern.log.Credentials.override:type_name -> lantern.log.Override
+	50,  // 43: lantern.log.Override.signed:type_name -> lantern.signal.Grants
+	55,  // 44: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
+	50,  // 45: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
+	21,  // 46: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
+	41,  // 47: lantern.log.Override.set_us:type_name -> lantern.log.Override.SetUsEntry
+	55,  // 48: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
+	50,  // 49: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
+	42,  // 50: lantern.log.Superseded.given_us:type_name -> lantern.log.Superseded.GivenUsEntry
+	56,  // 51: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
+	50,  // 52: lantern.log.Guest.grants:type_name -> lantern.signal.Grants
+	27,  // 53: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
+	28,  // 54: lantern.log.Progress.slots:type_name -> lantern.log.Slot
+	31,  // 55: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
+	30,  // 56: lantern.log.Slot.media:type_name -> lantern.log.Block
+	30,  // 57: lantern.log.Slot.rtx:type_name -> lantern.log.Block
+	30,  // 58: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
+	29,  // 59: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
+	18,  // 60: lantern.log.State.settings:type_name -> lantern.log.Settings
+	39,  // 61: lantern.log.State.members:type_name -> lantern.log.Member
+	57,  // 62: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	38,  // 63: lantern.log.State.commands:type_name -> lantern.log.Command
+	58,  // 64: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	37,  // 65: lantern.log.State.removals:type_name -> lantern.log.Removal
+	36,  // 66: lantern.log.State.formers:type_name -> lantern.log.Former
+	54,  // 67: lantern.log.State.policy:type_name -> lantern.signal.Policy
+	23,  // 68: lantern.log.State.guests:type_name -> lantern.log.Guest
+	15,  // 69: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
+	35,  // 70: lantern.log.State.breaks:type_name -> lantern.log.Break
+	36,  // 71: lantern.log.State.decided:type_name -> lantern.log.Former
+	56,  // 72: lantern.log.State.returning:type_name -> lantern.signal.Guest
+	34,  // 73: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
+	36,  // 74: lantern.log.State.sleepers:type_name -> lantern.log.Former
+	33,  // 75: lantern.log.State.tenures:type_name -> lantern.log.Tenure
+	36,  // 76: lantern.log.State.continued:type_name -> lantern.log.Former
+	10,  // 77: lantern.log.State.saved:type_name -> lantern.log.Saved
+	9,   // 78: lantern.log.State.recordings:type_name -> lantern.log.Recording
+	3,   // 79: lantern.log.State.passes:type_name -> lantern.log.KeptPass
+	24,  // 80: lantern.log.State.stay_exits:type_name -> lantern.log.Exit
+	24,  // 81: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
+	11,  // 82: lantern.log.State.timeline:type_name -> lantern.log.Timeline
+	59,  // 83: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
+	43,  // 84: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
+	20,  // 85: lantern.log.Former.override:type_name -> lantern.log.Override
+	60,  // 86: lantern.log.Former.silenced:type_name -> lantern.signal.Source
+	50,  // 87: lantern.log.Former.grants:type_name -> lantern.signal.Grants
+	44,  // 88: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
+	46,  // 89: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	49,  // 90: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	19,  // 91: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	61,  // 92: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	27,  // 93: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	20,  // 94: lantern.log.Member.override:type_name -> lantern.log.Override
+	60,  // 95: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	60,  // 96: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	62,  // 97: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
+	6,   // 98: lantern.log.Member.tally:type_name -> lantern.log.Tally
+	45,  // 99: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
+	22,  // 100: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
+	22,  // 101: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
+	102, // [102:102] is the sub-list for method output_type
+	102, // [102:102] is the sub-list for method input_type
+	102, // [102:102] is the sub-list for extension type_name
+	102, // [102:102] is the sub-list for extension extendee
+	0,   // [0:102] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -5472,14 +5588,14 @@ func file_logpb_entry_proto_init() {
 		(*Entry_ExpectsMovers)(nil),
 		(*Entry_Arrived)(nil),
 	}
-	file_logpb_entry_proto_msgTypes[38].OneofWrappers = []any{}
+	file_logpb_entry_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_entry_proto_rawDesc), len(file_logpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

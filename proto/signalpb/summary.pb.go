@@ -56,7 +56,10 @@ type Summary struct {
 	// The longest that the client waited for sound or video across one of those.
 	LongestHandoffGapMs *uint32 `protobuf:"varint,18,opt,name=longest_handoff_gap_ms,json=longestHandoffGapMs,proto3,oneof" json:"longest_handoff_gap_ms,omitempty"`
 	// Unset for a client that does not report them.
-	Freezes       *Freezes `protobuf:"bytes,19,opt,name=freezes,proto3" json:"freezes,omitempty"`
+	Freezes *Freezes `protobuf:"bytes,19,opt,name=freezes,proto3" json:"freezes,omitempty"`
+	Usage   *Usage   `protobuf:"bytes,21,opt,name=usage,proto3" json:"usage,omitempty"`
+	// Only the first five fields and usage are given, as for most people at the end of a large meeting.
+	Brief         bool `protobuf:"varint,22,opt,name=brief,proto3" json:"brief,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +234,91 @@ func (x *Summary) GetFreezes() *Freezes {
 	return nil
 }
 
+func (x *Summary) GetUsage() *Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+func (x *Summary) GetBrief() bool {
+	if x != nil {
+		return x.Brief
+	}
+	return false
+}
+
+// Usage counts the SRTP and SRTCP between a person and the workers, without the headers of UDP and IP.
+type Usage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UplinkBytes   uint64                 `protobuf:"varint,1,opt,name=uplink_bytes,json=uplinkBytes,proto3" json:"uplink_bytes,omitempty"`
+	DownlinkBytes uint64                 `protobuf:"varint,2,opt,name=downlink_bytes,json=downlinkBytes,proto3" json:"downlink_bytes,omitempty"`
+	// How many of those are estimates for what crashed workers had not logged.
+	EstimatedBytes uint64 `protobuf:"varint,3,opt,name=estimated_bytes,json=estimatedBytes,proto3" json:"estimated_bytes,omitempty"`
+	// When the count began, which is later than the join if an upgrade was unfinished then.
+	Since         *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Usage) Reset() {
+	*x = Usage{}
+	mi := &file_signalpb_summary_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Usage) ProtoMessage() {}
+
+func (x *Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_summary_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
+func (*Usage) Descriptor() ([]byte, []int) {
+	return file_signalpb_summary_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Usage) GetUplinkBytes() uint64 {
+	if x != nil {
+		return x.UplinkBytes
+	}
+	return 0
+}
+
+func (x *Usage) GetDownlinkBytes() uint64 {
+	if x != nil {
+		return x.DownlinkBytes
+	}
+	return 0
+}
+
+func (x *Usage) GetEstimatedBytes() uint64 {
+	if x != nil {
+		return x.EstimatedBytes
+	}
+	return 0
+}
+
+func (x *Usage) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
 type Traffic struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Packets uint32                 `protobuf:"varint,1,opt,name=packets,proto3" json:"packets,omitempty"`
@@ -242,7 +330,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_signalpb_summary_proto_msgTypes[1]
+	mi := &file_signalpb_summary_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +342,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_summary_proto_msgTypes[1]
+	mi := &file_signalpb_summary_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +355,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_signalpb_summary_proto_rawDescGZIP(), []int{1}
+	return file_signalpb_summary_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Traffic) GetPackets() uint32 {
@@ -297,7 +385,7 @@ type Freezes struct {
 
 func (x *Freezes) Reset() {
 	*x = Freezes{}
-	mi := &file_signalpb_summary_proto_msgTypes[2]
+	mi := &file_signalpb_summary_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +397,7 @@ func (x *Freezes) String() string {
 func (*Freezes) ProtoMessage() {}
 
 func (x *Freezes) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_summary_proto_msgTypes[2]
+	mi := &file_signalpb_summary_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -322,7 +410,7 @@ func (x *Freezes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freezes.ProtoReflect.Descriptor instead.
 func (*Freezes) Descriptor() ([]byte, []int) {
-	return file_signalpb_summary_proto_rawDescGZIP(), []int{2}
+	return file_signalpb_summary_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Freezes) GetByCause() []*FreezeTotal {
@@ -351,7 +439,7 @@ type FreezeTotal struct {
 
 func (x *FreezeTotal) Reset() {
 	*x = FreezeTotal{}
-	mi := &file_signalpb_summary_proto_msgTypes[3]
+	mi := &file_signalpb_summary_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +451,7 @@ func (x *FreezeTotal) String() string {
 func (*FreezeTotal) ProtoMessage() {}
 
 func (x *FreezeTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_summary_proto_msgTypes[3]
+	mi := &file_signalpb_summary_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +464,7 @@ func (x *FreezeTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeTotal.ProtoReflect.Descriptor instead.
 func (*FreezeTotal) Descriptor() ([]byte, []int) {
-	return file_signalpb_summary_proto_rawDescGZIP(), []int{3}
+	return file_signalpb_summary_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FreezeTotal) GetCause() string {
@@ -413,7 +501,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_signalpb_summary_proto_msgTypes[4]
+	mi := &file_signalpb_summary_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +513,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_summary_proto_msgTypes[4]
+	mi := &file_signalpb_summary_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +526,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_signalpb_summary_proto_rawDescGZIP(), []int{4}
+	return file_signalpb_summary_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Freeze) GetBegan() *timestamppb.Timestamp {
@@ -484,7 +572,7 @@ type FreezeReport struct {
 
 func (x *FreezeReport) Reset() {
 	*x = FreezeReport{}
-	mi := &file_signalpb_summary_proto_msgTypes[5]
+	mi := &file_signalpb_summary_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +584,7 @@ func (x *FreezeReport) String() string {
 func (*FreezeReport) ProtoMessage() {}
 
 func (x *FreezeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_summary_proto_msgTypes[5]
+	mi := &file_signalpb_summary_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +597,7 @@ func (x *FreezeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeReport.ProtoReflect.Descriptor instead.
 func (*FreezeReport) Descriptor() ([]byte, []int) {
-	return file_signalpb_summary_proto_rawDescGZIP(), []int{5}
+	return file_signalpb_summary_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FreezeReport) GetNumber() uint32 {
@@ -544,7 +632,7 @@ var File_signalpb_summary_proto protoreflect.FileDescriptor
 
 const file_signalpb_summary_proto_rawDesc = "" +
 	"\n" +
-	"\x16signalpb/summary.proto\x12\x0elantern.signal\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc6\x06\n" +
+	"\x16signalpb/summary.proto\x12\x0elantern.signal\x1a\x1fgoogle/protobuf/timestamp.proto\"\x89\a\n" +
 	"\aSummary\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x1a\n" +
 	"\bidentity\x18\x02 \x01(\tR\bidentity\x122\n" +
@@ -568,10 +656,17 @@ const file_signalpb_summary_proto_rawDesc = "" +
 	"\x06drains\x18\x10 \x01(\rR\x06drains\x12\x18\n" +
 	"\acrashes\x18\x11 \x01(\rR\acrashes\x128\n" +
 	"\x16longest_handoff_gap_ms\x18\x12 \x01(\rH\x02R\x13longestHandoffGapMs\x88\x01\x01\x121\n" +
-	"\afreezes\x18\x13 \x01(\v2\x17.lantern.signal.FreezesR\afreezesB\x10\n" +
+	"\afreezes\x18\x13 \x01(\v2\x17.lantern.signal.FreezesR\afreezes\x12+\n" +
+	"\x05usage\x18\x15 \x01(\v2\x15.lantern.signal.UsageR\x05usage\x12\x14\n" +
+	"\x05brief\x18\x16 \x01(\bR\x05briefB\x10\n" +
 	"\x0e_round_trip_msB\x18\n" +
 	"\x16_longest_round_trip_msB\x19\n" +
-	"\x17_longest_handoff_gap_ms\"7\n" +
+	"\x17_longest_handoff_gap_ms\"\xac\x01\n" +
+	"\x05Usage\x12!\n" +
+	"\fuplink_bytes\x18\x01 \x01(\x04R\vuplinkBytes\x12%\n" +
+	"\x0edownlink_bytes\x18\x02 \x01(\x04R\rdownlinkBytes\x12'\n" +
+	"\x0festimated_bytes\x18\x03 \x01(\x04R\x0eestimatedBytes\x120\n" +
+	"\x05since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"7\n" +
 	"\aTraffic\x12\x18\n" +
 	"\apackets\x18\x01 \x01(\rR\apackets\x12\x12\n" +
 	"\x04loss\x18\x02 \x01(\x02R\x04loss\"s\n" +
@@ -605,29 +700,32 @@ func file_signalpb_summary_proto_rawDescGZIP() []byte {
 	return file_signalpb_summary_proto_rawDescData
 }
 
-var file_signalpb_summary_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_signalpb_summary_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_signalpb_summary_proto_goTypes = []any{
 	(*Summary)(nil),               // 0: lantern.signal.Summary
-	(*Traffic)(nil),               // 1: lantern.signal.Traffic
-	(*Freezes)(nil),               // 2: lantern.signal.Freezes
-	(*FreezeTotal)(nil),           // 3: lantern.signal.FreezeTotal
-	(*Freeze)(nil),                // 4: lantern.signal.Freeze
-	(*FreezeReport)(nil),          // 5: lantern.signal.FreezeReport
-	(*timestamppb.Timestamp)(nil), // 6: google.protobuf.Timestamp
+	(*Usage)(nil),                 // 1: lantern.signal.Usage
+	(*Traffic)(nil),               // 2: lantern.signal.Traffic
+	(*Freezes)(nil),               // 3: lantern.signal.Freezes
+	(*FreezeTotal)(nil),           // 4: lantern.signal.FreezeTotal
+	(*Freeze)(nil),                // 5: lantern.signal.Freeze
+	(*FreezeReport)(nil),          // 6: lantern.signal.FreezeReport
+	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
 }
 var file_signalpb_summary_proto_depIdxs = []int32{
-	6, // 0: lantern.signal.Summary.joined:type_name -> google.protobuf.Timestamp
-	1, // 1: lantern.signal.Summary.uplink:type_name -> lantern.signal.Traffic
-	1, // 2: lantern.signal.Summary.downlink:type_name -> lantern.signal.Traffic
-	2, // 3: lantern.signal.Summary.freezes:type_name -> lantern.signal.Freezes
-	3, // 4: lantern.signal.Freezes.by_cause:type_name -> lantern.signal.FreezeTotal
-	4, // 5: lantern.signal.Freezes.longest:type_name -> lantern.signal.Freeze
-	6, // 6: lantern.signal.Freeze.began:type_name -> google.protobuf.Timestamp
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7, // 0: lantern.signal.Summary.joined:type_name -> google.protobuf.Timestamp
+	2, // 1: lantern.signal.Summary.uplink:type_name -> lantern.signal.Traffic
+	2, // 2: lantern.signal.Summary.downlink:type_name -> lantern.signal.Traffic
+	3, // 3: lantern.signal.Summary.freezes:type_name -> lantern.signal.Freezes
+	1, // 4: lantern.signal.Summary.usage:type_name -> lantern.signal.Usage
+	7, // 5: lantern.signal.Usage.since:type_name -> google.protobuf.Timestamp
+	4, // 6: lantern.signal.Freezes.by_cause:type_name -> lantern.signal.FreezeTotal
+	5, // 7: lantern.signal.Freezes.longest:type_name -> lantern.signal.Freeze
+	7, // 8: lantern.signal.Freeze.began:type_name -> google.protobuf.Timestamp
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_summary_proto_init() }
@@ -642,7 +740,7 @@ func file_signalpb_summary_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_signalpb_summary_proto_rawDesc), len(file_signalpb_summary_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,7 +20,8 @@ type peer struct {
 	// handle is the owner's, but for its atomics and the fields that never change.
 	handle *Peer
 	// heard and heardRTP are what the handle was last told.
-	heard, heardRTP time.Duration
+	heard, heardRTP          time.Duration
+	receivedBytes, sentBytes byteCount
 	// received counts its datagrams since the partition's survey at the time surveyed.
 	received int
 	surveyed time.Duration
@@ -117,9 +118,17 @@ func (p *peer) close() {
 // Buffer implements forward.Path.
 func (p *peer) Buffer() []byte { return p.partition.loop.buffer() }
 
-// Send implements forward.Path. Until a client has found this worker, the old
-// owner of a drain is the way to it.
+// Send implements forward.Path.
 func (p *peer) Send(datagram []byte) {
+	if p.path.Remote.IsValid() || p.partition.toPrevious.link != nil {
+		p.sentBytes.add(len(datagram), &p.handle.sentBytes)
+	}
+	p.send(datagram)
+}
+
+// send takes any datagram for the client. Until a client has found this worker, the old
+// owner of a drain is the way to it.
+func (p *peer) send(datagram []byte) {
 	if p.path.Remote.IsValid() {
 		if p.tunnel != nil {
 			datagram = p.tunnel.wrap(datagram)
@@ -130,7 +139,7 @@ func (p *peer) Send(datagram []byte) {
 	}
 }
 
-func (p *peer) sendCopy(datagram []byte) { p.Send(append(p.Buffer(), datagram...)) }
+func (p *peer) sendCopy(datagram []byte) { p.send(append(p.Buffer(), datagram...)) }
 
 // receiveMedia takes SRTP or SRTCP, and reports whether it was authentic and new.
 func (p *peer) receiveMedia(datagram []byte) bool {
@@ -147,9 +156,12 @@ func (p *peer) receiveMedia(datagram []byte) bool {
 	if !p.member.Receive(datagram, now) {
 		return false
 	}
+	p.receivedBytes.add(len(datagram), &p.handle.receivedBytes)
 	if now-p.heard >= heardPrecision {
 		p.heard = now
 		p.handle.heard.Store(int64(now))
+		p.receivedBytes.tell(&p.handle.receivedBytes)
+		p.sentBytes.tell(&p.handle.sentBytes)
 	}
 	if now-p.heardRTP >= heardPrecision && forward.IsRTP(datagram) {
 		p.heardRTP = now

@@ -39,6 +39,7 @@ type Peer struct {
 
 	// Both sides use these. told is when the client was last sent its Route.
 	told, heard, heardRTP, reached, checked atomic.Int64
+	receivedBytes, sentBytes                atomic.Uint64
 
 	room *Room
 	at   *placement

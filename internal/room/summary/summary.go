@@ -32,6 +32,7 @@ func Sum(a, b *logpb.Tally) *logpb.Tally {
 		Relayed:             a.GetRelayed() || b.GetRelayed(),
 		Paths:               WithPaths(a.GetPaths(), b.GetPaths()...),
 		Freezes:             sumFreezes(a.GetFreezes(), b.GetFreezes()),
+		Usage:               sumUsage(a.GetUsage(), b.GetUsage()),
 	}
 }
 
@@ -84,6 +85,7 @@ func Of(m *logpb.Member, unlogged *logpb.Tally, now time.Duration) *signalpb.Sum
 		Paths: t.Paths, Relayed: t.Relayed, Reconnects: t.Reconnects, Drains: m.Drains, Crashes: m.Crashes,
 		Uplink: traffic(t.UplinkPackets, t.UplinkLost), Downlink: traffic(t.DownlinkPackets, t.DownlinkLost),
 		FairSeconds: seconds(t.FairMs), PoorSeconds: seconds(t.PoorMs), AwaySeconds: seconds(t.AwayMs),
+		Usage: usage(t.Usage),
 	}
 	if joinedUs := cmp.Or(m.JoinedUs, m.Credentials.GetAskedUs()); joinedUs != 0 {
 		lengthMs := uint64(max(now.Microseconds()-joinedUs, 0) / 1000)
@@ -111,8 +113,8 @@ func traffic(packets uint64, lost int64) *signalpb.Traffic {
 	return &signalpb.Traffic{Packets: uint32(min(packets, math.MaxUint32)), Loss: min(float32(max(lost, 0))/float32(packets), 1)}
 }
 
-// Worst returns up to so many of some summaries, beginning with the one that has the most time in trouble.
-func Worst(all []*signalpb.Summary, most int) []*signalpb.Summary {
+// WorstFirst sorts summaries by their time in trouble, and keeps only so many of them whole.
+func WorstFirst(all []*signalpb.Summary, whole int) []*signalpb.Summary {
 	troubleMs := func(s *signalpb.Summary) int64 {
 		ms := 1000 * int64(s.FairSeconds+s.PoorSeconds+s.AwaySeconds)
 		for _, total := range s.Freezes.GetByCause() {
@@ -121,5 +123,8 @@ func Worst(all []*signalpb.Summary, most int) []*signalpb.Summary {
 		return ms
 	}
 	slices.SortStableFunc(all, func(a, b *signalpb.Summary) int { return cmp.Compare(troubleMs(b), troubleMs(a)) })
-	return all[:min(len(all), most)]
+	for i := whole; i < len(all); i++ {
+		all[i] = ForBilling(all[i])
+	}
+	return all
 }

@@ -230,6 +230,7 @@ func (o *Owner) addPerson(member *logpb.Member) *person {
 	o.regulars.joined(member.Participant.GetIdentity(), p.id)
 	o.views.add(member)
 	o.transports.connect(p, member)
+	p.usage = newUsage(p, o.clock())
 	return p
 }
 

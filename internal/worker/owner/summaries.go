@@ -24,7 +24,7 @@ const (
 	maxReports = 256
 	// senderMemory is how long after a track's end a report about it is expected.
 	senderMemory = time.Minute
-	// maxEndSummaries is more than fit in a webhook.
+	// maxEndSummaries is how many are given whole at a meeting's end. It is more than fit in one webhook.
 	maxEndSummaries = 200
 )
 
@@ -35,6 +35,8 @@ type experience struct {
 	counted  time.Duration
 	// troubleLogged is when a tally with trouble in it last was.
 	troubleLogged time.Duration
+
+	usage usage
 
 	// replaced is the last transport, until its last totals have come.
 	replaced *transport
@@ -94,6 +96,7 @@ func (s *summaries) measure(p *person, c *connection, q forward.Quality) {
 // reconnected notes that a client has given its media connection up, which that connection can no longer show.
 func (s *summaries) reconnected(p *person) {
 	now := s.clock()
+	s.countLastBytes(p)
 	p.replaced = new(p.transport)
 	p.unlogged.Reconnects++
 	for _, sign := range []summary.Sign{summary.UplinkLossy, summary.DownlinkBad} {
@@ -157,6 +160,7 @@ func (s *summaries) tick(now time.Duration) {
 
 // sample counts the time since the last call, as having been the way that the connection is now.
 func (s *summaries) sample(p *person, now time.Duration) {
+	s.countBytes(p, now)
 	t, c := p.unlogged, &p.connection
 	interval, elapsedMs := summary.Span{From: p.counted, To: now}, uint64(max(now.Milliseconds()-p.counted.Milliseconds(), 0))
 	p.counted, t.MeasuredMs, t.Relayed = now, t.MeasuredMs+elapsedMs, t.Relayed || p.peer.Transport.Relayed
@@ -213,6 +217,8 @@ func troubled(t *logpb.Tally) bool {
 func (e *experience) tallyIsDue(member *logpb.Member, now time.Duration) bool {
 	t, before := e.unlogged, time.Duration(member.Tally.GetMeasuredMs())*time.Millisecond
 	switch {
+	case summary.ForecastIsWrong(member.Tally.GetUsage(), t.Usage):
+		return true
 	case t.UplinkPackets+t.DownlinkPackets == 0 && t.Freezes == nil:
 		return false
 	case troubled(t) && now-e.troubleLogged >= troubledTally:
@@ -236,6 +242,7 @@ func (s *summaries) of(member *logpb.Member) *signalpb.Summary {
 	if p == nil { // Her join has yet to commit.
 		return summary.Of(member, nil, now)
 	}
+	s.countLastBytes(p)
 	uncounted := &logpb.Tally{MeasuredMs: uint64(max(now-p.counted, 0).Milliseconds())}
 	return summary.Of(member, summary.Sum(p.unlogged, uncounted), now)
 }
@@ -257,7 +264,7 @@ func (s *summaries) endedBy(event *signalpb.Event) (all []*signalpb.Summary) {
 		last := s.of(member)
 		last.Vanished, all = vanished, append(all, last)
 	}
-	return summary.Worst(all, maxEndSummaries)
+	return summary.WorstFirst(all, maxEndSummaries)
 }
 
 // export returns what a drain's successor is to go on from. The log no longer takes it from this owner.

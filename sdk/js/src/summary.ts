@@ -25,6 +25,8 @@ export interface Summary {
   readonly reconnects: number;
   readonly uplink: Traffic | undefined;
   readonly downlink: Traffic | undefined;
+  /** Of media and its reports, as the app is told for billing. */
+  readonly bytes: { readonly uplink: number; readonly downlink: number } | undefined;
   readonly roundTripMs?: number | undefined;
   readonly longestRoundTripMs?: number | undefined;
   readonly fairSeconds: number;
@@ -53,6 +55,8 @@ function summaryOf(wire: WireSummary): Summary {
     uplink,
     downlink,
     freezes,
+    usage,
+    brief,
     ...plain
   } = wire;
   const traffic = (from?: WireTraffic) => from && { packets: from.packets, loss: from.loss };
@@ -64,7 +68,14 @@ function summaryOf(wire: WireSummary): Summary {
   const longest = (freezes?.longest ?? []).flatMap(({ began, lengthMs, cause, sender }) =>
     began ? { began: timestampDate(began), lengthMs, cause: cause as FreezeCause, sender } : [],
   );
-  return { ...plain, uplink: traffic(uplink), downlink: traffic(downlink), freezes: { byCause, longest } };
+  const bytes = usage && { uplink: Number(usage.uplinkBytes), downlink: Number(usage.downlinkBytes) };
+  return {
+    ...plain,
+    bytes,
+    uplink: traffic(uplink),
+    downlink: traffic(downlink),
+    freezes: { byCause, longest },
+  };
 }
 
 const answerTimeoutMs = 10_000;

@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file signalpb/summary.proto.
  */
 export const file_signalpb_summary: GenFile = /*@__PURE__*/
-  fileDesc("ChZzaWduYWxwYi9zdW1tYXJ5LnByb3RvEg5sYW50ZXJuLnNpZ25hbCLcBAoHU3VtbWFyeRITCgtwYXJ0aWNpcGFudBgBIAEoDRIQCghpZGVudGl0eRgCIAEoCRIqCgZqb2luZWQYAyABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEg8KB3NlY29uZHMYBCABKA0SGgoSdW5tZWFzdXJlZF9zZWNvbmRzGAUgASgNEhAKCHZhbmlzaGVkGAYgASgIEg0KBXBhdGhzGAcgAygJEg8KB3JlbGF5ZWQYCCABKAgSEgoKcmVjb25uZWN0cxgUIAEoDRInCgZ1cGxpbmsYCSABKAsyFy5sYW50ZXJuLnNpZ25hbC5UcmFmZmljEikKCGRvd25saW5rGAogASgLMhcubGFudGVybi5zaWduYWwuVHJhZmZpYxIaCg1yb3VuZF90cmlwX21zGAsgASgNSACIAQESIgoVbG9uZ2VzdF9yb3VuZF90cmlwX21zGAwgASgNSAGIAQESFAoMZmFpcl9zZWNvbmRzGA0gASgNEhQKDHBvb3Jfc2Vjb25kcxgOIAEoDRIUCgxhd2F5X3NlY29uZHMYDyABKA0SDgoGZHJhaW5zGBAgASgNEg8KB2NyYXNoZXMYESABKA0SIwoWbG9uZ2VzdF9oYW5kb2ZmX2dhcF9tcxgSIAEoDUgCiAEBEigKB2ZyZWV6ZXMYEyABKAsyFy5sYW50ZXJuLnNpZ25hbC5GcmVlemVzQhAKDl9yb3VuZF90cmlwX21zQhgKFl9sb25nZXN0X3JvdW5kX3RyaXBfbXNCGQoXX2xvbmdlc3RfaGFuZG9mZl9nYXBfbXMiKAoHVHJhZmZpYxIPCgdwYWNrZXRzGAEgASgNEgwKBGxvc3MYAiABKAIiYQoHRnJlZXplcxItCghieV9jYXVzZRgBIAMoCzIbLmxhbnRlcm4uc2lnbmFsLkZyZWV6ZVRvdGFsEicKB2xvbmdlc3QYAiADKAsyFi5sYW50ZXJuLnNpZ25hbC5GcmVlemUiPQoLRnJlZXplVG90YWwSDQoFY2F1c2UYASABKAkSDQoFY291bnQYAiABKA0SEAoIdG90YWxfbXMYAyABKA0iZQoGRnJlZXplEikKBWJlZ2FuGAEgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcBIRCglsZW5ndGhfbXMYAiABKA0SDQoFY2F1c2UYAyABKAkSDgoGc2VuZGVyGAQgASgJIlAKDEZyZWV6ZVJlcG9ydBIOCgZudW1iZXIYASABKA0SDQoFdHJhY2sYAiABKA0SEQoJbGVuZ3RoX21zGAMgASgNEg4KBmFnZV9tcxgEIAEoDUIvWi1naXRodWIuY29tL2xhbnRlcm53b3JrL2xhbnRlcm4vcHJvdG8vc2lnbmFscGJiBnByb3RvMw", [file_google_protobuf_timestamp]);
+  fileDesc("ChZzaWduYWxwYi9zdW1tYXJ5LnByb3RvEg5sYW50ZXJuLnNpZ25hbCKRBQoHU3VtbWFyeRITCgtwYXJ0aWNpcGFudBgBIAEoDRIQCghpZGVudGl0eRgCIAEoCRIqCgZqb2luZWQYAyABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEg8KB3NlY29uZHMYBCABKA0SGgoSdW5tZWFzdXJlZF9zZWNvbmRzGAUgASgNEhAKCHZhbmlzaGVkGAYgASgIEg0KBXBhdGhzGAcgAygJEg8KB3JlbGF5ZWQYCCABKAgSEgoKcmVjb25uZWN0cxgUIAEoDRInCgZ1cGxpbmsYCSABKAsyFy5sYW50ZXJuLnNpZ25hbC5UcmFmZmljEikKCGRvd25saW5rGAogASgLMhcubGFudGVybi5zaWduYWwuVHJhZmZpYxIaCg1yb3VuZF90cmlwX21zGAsgASgNSACIAQESIgoVbG9uZ2VzdF9yb3VuZF90cmlwX21zGAwgASgNSAGIAQESFAoMZmFpcl9zZWNvbmRzGA0gASgNEhQKDHBvb3Jfc2Vjb25kcxgOIAEoDRIUCgxhd2F5X3NlY29uZHMYDyABKA0SDgoGZHJhaW5zGBAgASgNEg8KB2NyYXNoZXMYESABKA0SIwoWbG9uZ2VzdF9oYW5kb2ZmX2dhcF9tcxgSIAEoDUgCiAEBEigKB2ZyZWV6ZXMYEyABKAsyFy5sYW50ZXJuLnNpZ25hbC5GcmVlemVzEiQKBXVzYWdlGBUgASgLMhUubGFudGVybi5zaWduYWwuVXNhZ2USDQoFYnJpZWYYFiABKAhCEAoOX3JvdW5kX3RyaXBfbXNCGAoWX2xvbmdlc3Rfcm91bmRfdHJpcF9tc0IZChdfbG9uZ2VzdF9oYW5kb2ZmX2dhcF9tcyJ5CgVVc2FnZRIUCgx1cGxpbmtfYnl0ZXMYASABKAQSFgoOZG93bmxpbmtfYnl0ZXMYAiABKAQSFwoPZXN0aW1hdGVkX2J5dGVzGAMgASgEEikKBXNpbmNlGAQgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcCIoCgdUcmFmZmljEg8KB3BhY2tldHMYASABKA0SDAoEbG9zcxgCIAEoAiJhCgdGcmVlemVzEi0KCGJ5X2NhdXNlGAEgAygLMhsubGFudGVybi5zaWduYWwuRnJlZXplVG90YWwSJwoHbG9uZ2VzdBgCIAMoCzIWLmxhbnRlcm4uc2lnbmFsLkZyZWV6ZSI9CgtGcmVlemVUb3RhbBINCgVjYXVzZRgBIAEoCRINCgVjb3VudBgCIAEoDRIQCgh0b3RhbF9tcxgDIAEoDSJlCgZGcmVlemUSKQoFYmVnYW4YASABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEhEKCWxlbmd0aF9tcxgCIAEoDRINCgVjYXVzZRgDIAEoCRIOCgZzZW5kZXIYBCABKAkiUAoMRnJlZXplUmVwb3J0Eg4KBm51bWJlchgBIAEoDRINCgV0cmFjaxgCIAEoDRIRCglsZW5ndGhfbXMYAyABKA0SDgoGYWdlX21zGAQgASgNQi9aLWdpdGh1Yi5jb20vbGFudGVybndvcmsvbGFudGVybi9wcm90by9zaWduYWxwYmIGcHJvdG8z", [file_google_protobuf_timestamp]);
 
 /**
  * Summary covers one stay, under all the workers that served it. What is not known is unset.
@@ -141,6 +141,18 @@ export type Summary = Message<"lantern.signal.Summary"> & {
    * @generated from field: lantern.signal.Freezes freezes = 19;
    */
   freezes?: Freezes | undefined;
+
+  /**
+   * @generated from field: lantern.signal.Usage usage = 21;
+   */
+  usage?: Usage | undefined;
+
+  /**
+   * Only the first five fields and usage are given, as for most people at the end of a large meeting.
+   *
+   * @generated from field: bool brief = 22;
+   */
+  brief: boolean;
 };
 
 /**
@@ -149,6 +161,44 @@ export type Summary = Message<"lantern.signal.Summary"> & {
  */
 export const SummarySchema: GenMessage<Summary> = /*@__PURE__*/
   messageDesc(file_signalpb_summary, 0);
+
+/**
+ * Usage counts the SRTP and SRTCP between a person and the workers, without the headers of UDP and IP.
+ *
+ * @generated from message lantern.signal.Usage
+ */
+export type Usage = Message<"lantern.signal.Usage"> & {
+  /**
+   * @generated from field: uint64 uplink_bytes = 1;
+   */
+  uplinkBytes: bigint;
+
+  /**
+   * @generated from field: uint64 downlink_bytes = 2;
+   */
+  downlinkBytes: bigint;
+
+  /**
+   * How many of those are estimates for what crashed workers had not logged.
+   *
+   * @generated from field: uint64 estimated_bytes = 3;
+   */
+  estimatedBytes: bigint;
+
+  /**
+   * When the count began, which is later than the join if an upgrade was unfinished then.
+   *
+   * @generated from field: google.protobuf.Timestamp since = 4;
+   */
+  since?: Timestamp | undefined;
+};
+
+/**
+ * Describes the message lantern.signal.Usage.
+ * Use `create(UsageSchema)` to create a new message.
+ */
+export const UsageSchema: GenMessage<Usage> = /*@__PURE__*/
+  messageDesc(file_signalpb_summary, 1);
 
 /**
  * @generated from message lantern.signal.Traffic
@@ -172,7 +222,7 @@ export type Traffic = Message<"lantern.signal.Traffic"> & {
  * Use `create(TrafficSchema)` to create a new message.
  */
 export const TrafficSchema: GenMessage<Traffic> = /*@__PURE__*/
-  messageDesc(file_signalpb_summary, 1);
+  messageDesc(file_signalpb_summary, 2);
 
 /**
  * Freezes are the times that a camera stood still for a viewer. Those that overlap and have one cause count once.
@@ -200,7 +250,7 @@ export type Freezes = Message<"lantern.signal.Freezes"> & {
  * Use `create(FreezesSchema)` to create a new message.
  */
 export const FreezesSchema: GenMessage<Freezes> = /*@__PURE__*/
-  messageDesc(file_signalpb_summary, 2);
+  messageDesc(file_signalpb_summary, 3);
 
 /**
  * @generated from message lantern.signal.FreezeTotal
@@ -229,7 +279,7 @@ export type FreezeTotal = Message<"lantern.signal.FreezeTotal"> & {
  * Use `create(FreezeTotalSchema)` to create a new message.
  */
 export const FreezeTotalSchema: GenMessage<FreezeTotal> = /*@__PURE__*/
-  messageDesc(file_signalpb_summary, 3);
+  messageDesc(file_signalpb_summary, 4);
 
 /**
  * @generated from message lantern.signal.Freeze
@@ -263,7 +313,7 @@ export type Freeze = Message<"lantern.signal.Freeze"> & {
  * Use `create(FreezeSchema)` to create a new message.
  */
 export const FreezeSchema: GenMessage<Freeze> = /*@__PURE__*/
-  messageDesc(file_signalpb_summary, 4);
+  messageDesc(file_signalpb_summary, 5);
 
 /**
  * FreezeReport is a client's word that a camera stood still.
@@ -301,5 +351,5 @@ export type FreezeReport = Message<"lantern.signal.FreezeReport"> & {
  * Use `create(FreezeReportSchema)` to create a new message.
  */
 export const FreezeReportSchema: GenMessage<FreezeReport> = /*@__PURE__*/
-  messageDesc(file_signalpb_summary, 5);
+  messageDesc(file_signalpb_summary, 6);
 
