@@ -153,3 +153,34 @@ func TestEmptySettingsHaveTheDigestThatTheLastReleaseGaveThem(t *testing.T) {
 		}
 	})
 }
+
+func TestATryThatNoClockCouldDateReachesNoLaterMeeting(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		defer r.http.CloseIdleConnections()
+		r.stop()
+		r.setStore(false)
+		r.startGateway()
+		time.Sleep(10 * time.Second)
+		app := admin.Client{URL: r.url, Transport: r.http.Transport, Key: "key", Token: r.sign(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}})}
+		end := func() error { return app.Call(t.Context(), "POST", "/v1/rooms/r/end", nil, new(signalpb.Event)) }
+		began := time.Now()
+		pending, _ := errors.AsType[*admin.Error](end())
+		r.setStore(true)
+		r.store.move([]string{"r"}, r.workers[0])
+		time.Sleep(20 * time.Second)
+
+		app.FirstTried = pending.FirstTried
+		for key, dated := range map[string]bool{"key": true, "a key that this gateway has not seen": false} {
+			app.Key = key
+			answer := make(chan error, 1)
+			go func() { answer <- end() }()
+			s := r.workers[0].next()
+			early := began.Sub(time.UnixMicro(s.GetCommand().GetFirstTriedUs()))
+			s.decide(rejected(signalpb.Error_CODE_NOT_FOUND, "the call is for an earlier meeting"))
+			refused, _ := errors.AsType[*admin.Error](take(t, answer))
+			if dated && (early.Abs() > time.Second || refused.Status != http.StatusNotFound) || !dated && (early < 24*time.Hour || refused.Status != http.StatusConflict) {
+				t.Errorf("under %q the try is dated %v early, and the repeat gets %+v", key, early, refused)
+			}
+		}
+	})
+}

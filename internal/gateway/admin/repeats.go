@@ -18,6 +18,9 @@ const (
 	shardDate = "s%d-%d"
 	// A first try that is further ahead than maxSkew, or older than oldestTry, is taken for a mistake.
 	maxSkew, oldestTry = 5 * time.Minute, 365 * 24 * time.Hour
+	// A gateway that has never heard a shard cannot date a try, so it says that it was long ago. No repeat
+	// can then reach into a later meeting. A date of over half that age is taken to be such a one.
+	longAgo = oldestTry - 30*24*time.Hour
 )
 
 // Try places one try of a call among the others that have its idempotency key.
@@ -27,6 +30,9 @@ type Try struct {
 	// Repeat means that that was an earlier try, and was left undecided.
 	Repeat bool
 }
+
+// Undated reports that the first try's time is not known.
+func (t *Try) Undated() bool { return time.Since(t.First) > longAgo/2 }
 
 // readTry reads what the caller says of earlier tries, and returns the call's key or "".
 func (c *call) readTry() (key string, err error) {
@@ -85,9 +91,14 @@ func (c *call) firstTried() string {
 	if c.try == nil {
 		return c.Header.Get(firstTriedHeader)
 	}
-	shard := c.Store.For(c.room)
-	if !c.knowsClock(shard) || c.Store.Version(shard) < version.ShardDates {
+	switch shard := c.Store.For(c.room); {
+	case !c.knowsClock(shard) && c.Header.Get(firstTriedHeader) != "":
+		return c.Header.Get(firstTriedHeader)
+	case !c.knowsClock(shard):
+		return time.Now().Add(-longAgo).UTC().Format(time.RFC3339Nano)
+	case c.Store.Version(shard) < version.ShardDates:
 		return c.try.First.UTC().Format(time.RFC3339Nano)
+	default:
+		return fmt.Sprintf(shardDate, shard, (c.Store.Time(shard) - time.Since(c.try.First)).Microseconds())
 	}
-	return fmt.Sprintf(shardDate, shard, (c.Store.Time(shard) - time.Since(c.try.First)).Microseconds())
 }
