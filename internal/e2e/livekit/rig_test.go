@@ -100,14 +100,15 @@ type host struct {
 	*client.Client
 	// names has the identity behind each participant's and each track's id.
 	names sync.Map
-	slots int
+	// slots has one for each identity and source, so that somebody who joins again and again displaces nobody.
+	slots map[string]int
 	// missing counts the packets that have not come, below the highest index of each track.
 	missing atomic.Int64
 }
 
 func (s *studio) enter(identity string, grants token.Grants) *host {
 	t := s.trial
-	h := &host{person: person{trial: t, identity: identity}}
+	h := &host{person: person{trial: t, identity: identity}, slots: map[string]int{}}
 	signed, err := s.cluster.Token(token.Claims{Room: roomName, Identity: identity, Grants: grants})
 	t.check(err)
 	highest := map[uint32]uint64{}
@@ -158,11 +159,14 @@ func (h *host) follow(e *signalpb.Event) {
 		}
 		h.names.Store(t.Id, name)
 		h.say("layers", t.Id, fmt.Sprint(len(t.Layers)))
-		h.slots++
+		source := fmt.Sprint(name, t.Source)
+		if _, known := h.slots[source]; !known {
+			h.slots[source] = len(h.slots) % hostSlots
+		}
 		if t.Codec == signalpb.Codec_CODEC_OPUS {
-			h.SubscribeAudio(h.slots%hostSlots, t.Id)
+			h.SubscribeAudio(h.slots[source], t.Id)
 		} else {
-			h.Subscribe(h.slots%hostSlots, t.Id, len(t.Layers)-1)
+			h.Subscribe(h.slots[source], t.Id, len(t.Layers)-1)
 		}
 	}
 }
