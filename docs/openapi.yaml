@@ -1975,6 +1975,9 @@ components:
           type: string
         id:
           type: string
+        problem:
+          description: What is wrong with it now, or why it has failed, in words that name no server or folder.
+          type: string
         state:
           description: starting, active or interrupted. An event with any other state takes the recording out of the roster. A recorder is sent media only while its recording is in the roster.
           type: string

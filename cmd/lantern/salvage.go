@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"slices"
 
@@ -27,6 +28,7 @@ func (c *recordingsSalvageCommand) Run(ctx context.Context, parent *recordingsCo
 	if err != nil {
 		return err
 	}
+	ctx = storage.Insist(ctx, func(err error) { slog.Warn("trying the storage again", "error", err) })
 	if c.Location == nil {
 		return parent.listAbandoned(ctx, s)
 	}

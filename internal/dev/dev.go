@@ -87,6 +87,12 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	select {
 	case <-ctx.Done():
+		if cfg.Recordings == "" {
+			return nil
+		}
+		if err := finishRecordings(c, cfg.Recordings, cfg.Out); err != nil {
+			return fmt.Errorf("recordings may be left in parts, which 'lantern recordings salvage --storage %s' joins: %w", cfg.Recordings, err)
+		}
 		return nil
 	case err := <-served:
 		return err

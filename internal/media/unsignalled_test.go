@@ -423,22 +423,23 @@ func TestAPlayersVideoOutlastsAnyOutage(t *testing.T) {
 	}
 }
 
-func TestOpusFramesThatAreTooShortForTheLimitAreReported(t *testing.T) {
-	for length, header := range map[time.Duration]byte{5 * ms: 0xe8, 10 * ms: 0xf0} {
-		s := newStudio(t)
-		voice := s.join(0, encoder).publish(microphone)
-		for range 10 * time.Second / length {
-			voice.send(voice.next(rtp.Header{Timestamp: s.ticks(48)}, []byte{header, 1, 2, 3}))
-			s.wait(length)
-		}
-		if q, short := voice.member.Quality(), length < 10*ms; q.Flaws.ShortFrames != short || q.Throttled > 0 != short {
-			t.Errorf("%d frames of %v were dropped, and the report is %q", q.Throttled, length, q.Flaws)
+func TestAnEncodersOpusFramesPassAtTheirOwnPaceAndNoFaster(t *testing.T) {
+	for length, header := range map[time.Duration]byte{5 * ms / 2: 0xe0, 5 * ms: 0xe8, 10 * ms: 0xf0} {
+		for _, pace := range []time.Duration{length, length / 2} {
+			s := newStudio(t)
+			voice := s.join(0, encoder).publish(microphone)
+			for range 10 * time.Second / pace {
+				voice.send(voice.next(rtp.Header{Timestamp: s.ticks(48)}, []byte{header, 1, 2, 3}))
+				s.wait(pace)
+			}
+			if dropped := voice.member.Quality().Throttled; dropped > 0 != (pace < length) {
+				t.Errorf("%d frames of %v were dropped, at one in %v", dropped, length, pace)
+			}
 		}
 	}
 }
 
 func TestAnEncodersShortOpusFramesAreHeard(t *testing.T) {
-	knownbug.Expect(t, "frames were heard")
 	const fiveMilliseconds, frames, untilChosen = 0xe8, 2000, 40
 	s := newStudio(t)
 	voice, listener := s.join(0, encoder).publish(microphone), s.join(0)

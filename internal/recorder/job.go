@@ -3,6 +3,7 @@ package recorder
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/lanternwork/lantern/internal/recorder/parts"
+	"github.com/lanternwork/lantern/internal/recorder/storage"
 	"github.com/lanternwork/lantern/internal/room/recording"
 	"github.com/lanternwork/lantern/proto/adminpb"
 )
@@ -17,8 +19,8 @@ import (
 const (
 	// After a failure, at least shortestTry lies between one part's start and the next's.
 	shortestTry = 3 * time.Second
-	// finishTries take about a minute. The recording is then given up, in case another recorder can do better.
-	finishTries = 10
+	// No try to finish begins after finishPatience. The recording is then given up, in case another recorder can do better.
+	finishPatience = time.Minute
 	// largestResult is how much JSON of files and holes goes into the room's log, and so into one webhook.
 	largestResult = 40 << 10
 )
@@ -130,15 +132,20 @@ func (j *job) finishForgotten(wanted context.Context, ended time.Time) {
 
 // insistOnFiles returns nil if every try has failed.
 func (j *job) insistOnFiles(ctx context.Context, stopped *adminpb.Recording) *adminpb.Recording {
-	for tries := 0; ; tries++ {
+	var told sync.Once
+	tell := func(err error) {
+		told.Do(func() { j.tell(false, recording.ProblemUnfinished+": "+err.Error()) })
+	}
+	ctx = storage.Insist(ctx, tell)
+	for tries, began := 0, time.Now(); ; tries++ {
 		result, err := j.makeFiles(ctx, stopped)
 		if err == nil {
 			return result
 		}
-		if tries == 0 && ctx.Err() == nil {
-			j.tell(false, "the recording cannot be finished yet: "+err.Error())
+		if ctx.Err() == nil {
+			tell(err)
 		}
-		if tries == finishTries || !sleep(ctx, time.Duration(tries+1)*time.Second) {
+		if time.Since(began) > finishPatience || !sleep(ctx, time.Duration(tries+1)*time.Second) {
 			return nil
 		}
 	}

@@ -32,7 +32,7 @@ type part struct {
 
 func (p *part) problem() string {
 	if p.encrypted.Load() {
-		return cmp.Or(p.writer.Problem(), "some tracks are encrypted end to end, and are left out")
+		return cmp.Or(p.writer.Problem(), recording.ProblemEncrypted)
 	}
 	return p.writer.Problem()
 }
@@ -77,6 +77,13 @@ func (j *job) capture(p *part) (err error) {
 		},
 	})
 	p.capturing.Store(false)
+	if errors.Is(err, programme.ErrBehind) { // Another recorder can go on while this one encodes what it holds.
+		j.tell(false, err.Error())
+		j.quit()
+	}
+	if !j.isStream() {
+		defer p.writer.Pulse(j.open)()
+	}
 	return cmp.Or(err, p.Close())
 }
 
@@ -98,5 +105,5 @@ func (j *job) startOutput(writer *parts.Writer) (output, error) {
 	default:
 		return nil, errors.New("this recorder does not know the format " + wish.Format)
 	}
-	return programme.Start(j.open, cfg)
+	return programme.Start(j.open, cfg), nil
 }

@@ -97,7 +97,7 @@ func (r *recorder) openSpool(ctx context.Context) {
 // emptySpool begins to store what no writer is looking after.
 func (r *recorder) emptySpool(ctx context.Context) {
 	r.jobs.Go(func() {
-		if err := r.spool.Recover(ctx, r.Storage); err != nil {
+		if err := r.spool.Recover(storage.Insist(ctx, func(error) {}), r.Storage); err != nil {
 			slog.Error("cannot store what was left in the spool", "spool", r.spool, "error", err)
 		}
 	})

@@ -3,6 +3,7 @@ package room
 import (
 	"slices"
 
+	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -24,9 +25,12 @@ func (s *State) checkEncryption(t *signalpb.Transport) *signalpb.Error {
 	return nil
 }
 
-// checkRecordable refuses a recording that would lack some of the meeting from its start.
+// checkRecordable refuses a recording that would lack some of the meeting from its start, or that has only people with keys to wait for.
 func (s *State) checkRecordable() *signalpb.Error {
-	if slices.ContainsFunc(s.Tracks(), encrypted) {
+	hasKey := func(m *logpb.Member) bool {
+		return m.GetCredentials().GetTransport().GetEncryption() != signalpb.Encryption_ENCRYPTION_NONE
+	}
+	if slices.ContainsFunc(s.Tracks(), encrypted) || len(s.tracks) == 0 && slices.ContainsFunc(s.Members(), hasKey) {
 		return refuse(signalpb.Error_CODE_INVALID, "the meeting is encrypted end to end, and a recorder has no key")
 	}
 	return nil

@@ -62,3 +62,12 @@ func TestEncryptionThatNobodyCouldReadIsRefused(t *testing.T) {
 		t.Errorf("a subscription got %v with encryption, and %v without", with, without)
 	}
 }
+
+func TestAnEncryptedMeetingIsNotRecordedBeforeItsFirstTrack(t *testing.T) {
+	s := replay(nil)
+	s.Add(Open(Version))
+	ada, _ := joinWith(s, "ada", func(t *signalpb.Transport) { t.Encryption = signalpb.Encryption_ENCRYPTION_SFRAME })
+	if got := ask(s, ada, parse(`start_recording{format:"mp4"}`)); got != invalid {
+		t.Errorf("the start got %v", got)
+	}
+}

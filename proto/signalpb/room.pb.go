@@ -1188,7 +1188,9 @@ type Recording struct {
 	// A recorder is sent media only while its recording is in the roster.
 	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	// mp4, hls, rtmp or tracks.
-	Format        string `protobuf:"bytes,3,opt,name=format,proto3" json:"format,omitempty"`
+	Format string `protobuf:"bytes,3,opt,name=format,proto3" json:"format,omitempty"`
+	// What is wrong with it now, or why it has failed, in words that name no server or folder.
+	Problem       string `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1240,6 +1242,13 @@ func (x *Recording) GetState() string {
 func (x *Recording) GetFormat() string {
 	if x != nil {
 		return x.Format
+	}
+	return ""
+}
+
+func (x *Recording) GetProblem() string {
+	if x != nil {
+		return x.Problem
 	}
 	return ""
 }
@@ -3967,11 +3976,12 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"STATE_LEFT\x10\x04\"7\n" +
 	"\x05Admit\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x12\n" +
-	"\x04deny\x18\x02 \x01(\bR\x04deny\"I\n" +
+	"\x04deny\x18\x02 \x01(\bR\x04deny\"c\n" +
 	"\tRecording\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
-	"\x06format\x18\x03 \x01(\tR\x06format\"_\n" +
+	"\x06format\x18\x03 \x01(\tR\x06format\x12\x18\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\"_\n" +
 	"\x0eStartRecording\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x1d\n" +

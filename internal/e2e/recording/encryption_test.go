@@ -30,6 +30,7 @@ func TestEncryptedTracksAreLeftOutOfARecordingAndBarANewOne(t *testing.T) {
 	}
 	for _, id := range ids {
 		m.awaitProblem(id, "encrypted end to end")
+		await(t, "the host to be told", func() bool { return strings.Contains(m.host.Roster().Recordings[0].Problem, "encrypted") })
 		await(t, "a hole", func() bool { return len(m.get(id).Holes) > 0 })
 	}
 	m.stop(ids...)

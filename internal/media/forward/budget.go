@@ -3,6 +3,8 @@ package forward
 import (
 	"slices"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/media/codec"
 )
 
 // Every packet that a participant sends can cost one for each of a room's members.
@@ -55,6 +57,9 @@ func (l *layer) afford(in *inbound, p *Packet, now time.Duration) bool {
 	switch {
 	case t.audio():
 		cost, limit = 1+min(p.Index-min(p.Index, l.next), maxAudioHole), audioLimit
+		if t.publisher.transport.Unsignalled {
+			limit = encoderSoundLimit(p)
+		}
 	case in.rtx:
 	case !l.continues(in, p):
 		cost = restartCost
@@ -65,12 +70,20 @@ func (l *layer) afford(in *inbound, p *Packet, now time.Duration) bool {
 		return true
 	}
 	t.publisher.throttled()
-	t.noteShortFrame(p)
 	// A hole would be asked for again, and its repairs would use up the budget in turn.
 	if !t.audio() && !in.rtx && l.next != 0 {
 		l.restart(l.run + 1)
 	}
 	return false
+}
+
+// encoderSoundLimit charges a standard client's audio packet a little less than the time that it plays, so frames as short as Opus has (2.5 ms) pass at their own pace.
+func encoderSoundLimit(p *Packet) limit {
+	l := audioLimit
+	if plays := codec.OpusDuration(p.Payload); plays > 0 {
+		l.each = min(l.each, plays*9/10)
+	}
+	return l
 }
 
 // excess is how far a layer and those below it are together over a track's limit, whether or not their packets are taken.

@@ -10,7 +10,7 @@ import (
 )
 
 // Flaws are the mistakes in an encoder's settings that keep viewers from playing its media.
-type Flaws struct{ BFrames, Oversize, RareKeyframes, ShortFrames bool }
+type Flaws struct{ BFrames, Oversize, RareKeyframes bool }
 
 // String says what is wrong and what to do about it. It is empty if nothing is.
 func (f Flaws) String() string {
@@ -24,17 +24,7 @@ func (f Flaws) String() string {
 	if f.RareKeyframes {
 		all = append(all, "Viewers wait too long for a keyframe. Set the encoder's keyframe interval to 1 s.")
 	}
-	if f.ShortFrames {
-		all = append(all, "Sound is being dropped, since it comes in too many packets. Set the encoder's Opus frames to 10 ms or longer.")
-	}
 	return strings.Join(all, " ")
-}
-
-// noteShortFrame takes a packet that was over its track's limit.
-func (t *track) noteShortFrame(p *Packet) {
-	if t.audio() && t.publisher.transport.Unsignalled && len(p.Payload) > 0 && codec.OpusDuration(p.Payload) < audioLimit.each {
-		t.publisher.quality.Flaws.ShortFrames = true
-	}
 }
 
 // noteBFrame takes an H.264 packet before its timestamp is repaired. A B slice does harm only if its picture is sent out of order.

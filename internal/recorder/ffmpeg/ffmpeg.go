@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"github.com/lanternwork/lantern/internal/room/recording"
 )
 
 // Process is one run. It ends when its context does, or when its pipes close, as they do if the recorder dies.
@@ -28,7 +30,7 @@ func start(ctx context.Context, program string, args []string, files []*os.File)
 	// Ctrl-C goes to a whole group, and the recorder still has its last second to encode.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if err := cmd.Start(); err != nil {
-		return nil, fmt.Errorf("every format but tracks needs ffmpeg: %w", err)
+		return nil, fmt.Errorf("%s: %w", recording.ProblemNoFFmpeg, err)
 	}
 	p := &Process{Done: make(chan struct{})}
 	go func() {

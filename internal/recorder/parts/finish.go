@@ -48,7 +48,7 @@ func decodeRecording(encoded []byte) (*adminpb.Recording, error) {
 	return r, protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, r)
 }
 
-var errEmpty = errors.New("nothing was recorded, or the recorders do not share their storage")
+var errEmpty = errors.New(recording.ProblemEmpty + ", or the recorders do not share their storage")
 
 // once returns a small file, which it first makes if there is none.
 func (f *finisher) once(ctx context.Context, name string, produce func(context.Context) ([]byte, error)) ([]byte, error) {

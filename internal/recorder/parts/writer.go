@@ -137,7 +137,7 @@ func (w *Writer) Problem() string {
 	if w.failure == nil {
 		return ""
 	}
-	return "the recording cannot be stored, and waits on the recorder: " + w.failure.Error()
+	return recording.ProblemUnstored + ": " + w.failure.Error()
 }
 
 // Close returns once all that was committed is stored. Nothing may be added after it is called.

@@ -23,8 +23,8 @@ const (
 	// These count the pictures from one keyframe to the next. A segment's are exactly 75 frames of AAC,
 	// so a part that ends in a crash has as much sound as picture. Streaming services ask for 2 s.
 	segmentFrames, streamFrames = 48, 2 * frameRate
-	// An encoder has stuckAfter to take a frame, and slowPatience to connect or to end.
-	stuckAfter, slowPatience = 3 * time.Second, 15 * time.Second
+	// An ffmpeg that takes nothing for stuckAfter is replaced. A stream's has streamPatience, since its network may stall, and another's would too.
+	stuckAfter, streamPatience = 8 * time.Second, 15 * time.Second
 )
 
 var errStuck = errors.New("ffmpeg has stopped taking media")
@@ -34,12 +34,12 @@ type encoder struct {
 	Config
 	process              *ffmpeg.Process
 	video, audio, output *os.File
-	flowing              atomic.Bool
-	// pictures counts those written, and ended the inputs that are closed.
-	pictures, ended atomic.Int32
+	// ended counts the inputs that are closed.
+	ended atomic.Int32
 }
 
-func startEncoder(ctx context.Context, cfg Config) (*encoder, error) {
+// startEncoder starts one whose first frame has a number.
+func startEncoder(ctx context.Context, cfg Config, first int) (*encoder, error) {
 	const atOnce = "-probesize 32 -analyzeduration 1 -thread_queue_size 16"
 	kilobits := cfg.width() * cfg.Height / 300 // 3 Mbit/s at 720p.
 	args := strings.Fields(fmt.Sprintf(`
@@ -49,6 +49,9 @@ func startEncoder(ctx context.Context, cfg Config) (*encoder, error) {
 		-af atrim=start_sample=%[9]d,alimiter=level=disabled -c:a aac -aac_coder fast -b:a 128k`,
 		atOnce, cfg.width(), cfg.Height, frameRate, sampleRate, channels, kilobits, 2*kilobits, aacFrame))
 	if cfg.URL == "" {
+		if first > 0 { // It counts its packets afresh.
+			args = append(args, "-output_ts_offset", fmt.Sprint(lengthOf(first).Seconds()), "-mpegts_flags", "initial_discontinuity")
+		}
 		// With these periods the muxer repeats its tables only before each keyframe, which is where segments begin.
 		args = append(append(args, "-g", fmt.Sprint(segmentFrames)), strings.Fields("-f mpegts -pat_period 1000000 -sdt_period 1000000 -pes_payload_size 0 -flush_packets 1 pipe:5")...)
 	} else {
@@ -64,19 +67,20 @@ func startEncoder(ctx context.Context, cfg Config) (*encoder, error) {
 	return &encoder{Config: cfg, process: process, video: pipes[0], audio: pipes[1], output: pipes[2]}, nil
 }
 
-func (e *encoder) write(input *os.File, data []byte) error {
-	patience := slowPatience
-	if e.flowing.Load() && e.URL == "" { // A stream's network may stall for a while, and another recorder's would too.
-		patience = stuckAfter
+func (e *encoder) patience() time.Duration {
+	if e.URL != "" {
+		return streamPatience
 	}
-	_ = input.SetWriteDeadline(time.Now().Add(patience)) // The write fails too, if the pipe is closed.
+	return stuckAfter
+}
+
+func (e *encoder) write(input *os.File, data []byte) error {
+	_ = input.SetWriteDeadline(time.Now().Add(e.patience())) // The write fails too, if the pipe is closed.
 	switch _, err := input.Write(data); {
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return errStuck
 	case err != nil:
 		return cmp.Or(e.wait(), err)
-	case input == e.video:
-		e.pictures.Add(1)
 	}
 	return nil
 }
@@ -84,25 +88,34 @@ func (e *encoder) write(input *os.File, data []byte) error {
 // end closes an input. After both, the encoder has only its last frames to put out.
 func (e *encoder) end(input *os.File) error {
 	if e.ended.Add(1) == 2 {
-		_ = e.output.SetReadDeadline(time.Now().Add(slowPatience))
+		_ = e.output.SetReadDeadline(time.Now().Add(e.patience()))
 	}
 	return input.Close()
 }
 
-// drain reads what the encoder puts out, until it has ended.
-func (e *encoder) drain(start time.Time) (err error) {
+// drain reads what the encoder puts out, until it has ended. It calls flowing at the first byte, and take with each whole segment.
+func (e *encoder) drain(flowing func(), take func(segment)) error {
 	output := bufio.NewReaderSize(e.output, 64<<10)
-	_, err = output.Peek(1)
-	e.flowing.Store(err == nil)
+	_, err := output.Peek(1)
+	if err == nil {
+		flowing()
+	}
+	var last segment
 	if e.URL != "" {
 		_, err = io.Copy(io.Discard, output)
 	} else {
-		err = cutSegments(output, start, e.Segment)
+		last, err = cutSegments(output, take)
 	}
 	if err != nil {
 		return fmt.Errorf("reading from ffmpeg: %w", err)
 	}
-	return e.wait()
+	if err := e.wait(); err != nil {
+		return err
+	}
+	if last.frames > 0 {
+		take(last)
+	}
+	return nil
 }
 
 func (e *encoder) wait() error {

@@ -5,10 +5,13 @@
 package programme
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,11 +24,16 @@ const (
 	frameRate = 30
 	// delay is how long a frame has to arrive. A worker resends, and its successor fetches, up to a second.
 	delay = time.Second
-	// maxLag is how far the programme may fall behind before it gives up, so that another recorder can try.
+	// maxLag is how far the programme may fall behind before its capture ends, so that another recorder can go on.
 	maxLag = 30 * time.Second
+	// encoderTries is how many encoders in a row may fail before they make a segment.
+	encoderTries = 3
 	// trial is how much of an untried stream its server must take, before that counts as flowing.
 	trial = 4 * time.Second
 )
+
+// ErrBehind ends a capture. The programme can still encode what it holds.
+var ErrBehind = fmt.Errorf("the encoder is over %v behind: the recorder needs more cores or a lower --capacity", maxLag)
 
 // Config describes a programme. It has either a URL or Segment.
 type Config struct {
@@ -46,31 +54,37 @@ func (cfg Config) width() int { return cfg.Height * 16 / 9 }
 // Programme is a capture.Sink. It begins at the first Tick.
 type Programme struct {
 	Config
-	ctx      context.Context
-	cancel   context.CancelFunc
-	tasks    *errgroup.Group
-	encoder  *encoder
-	pictures *pictures
-	mixer    *mixer
-	// start is time 0, and heard is as in the last Tick.
-	start, heard time.Time
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// done has the outcome of the encoding.
+	done         chan error
+	pictures     *pictures
+	mixer        *mixer
+	video, audio tape
+	flowing      atomic.Bool
+	// fed counts the pictures that the encoder has taken, and cut those that are in segments.
+	fed, cut atomic.Int64
+	// heard is as in the last Tick.
+	heard time.Time
 
 	moved *sync.Cond
-	// ready is how far all frames have arrived. It is final once closed is set.
-	ready  time.Time
-	closed bool
+	// start is time 0, and ready is how far all frames have arrived. That is final once closed is set.
+	start, ready time.Time
+	closed       bool
 }
 
 // Start starts the encoder. The caller must call Close.
-func Start(ctx context.Context, cfg Config) (_ *Programme, err error) {
-	p := &Programme{Config: cfg, mixer: newMixer(), moved: sync.NewCond(new(sync.Mutex))}
-	ctx, p.cancel = context.WithCancel(ctx)
-	p.tasks, p.ctx = errgroup.WithContext(ctx)
+func Start(ctx context.Context, cfg Config) *Programme {
+	p := &Programme{Config: cfg, done: make(chan error, 1), mixer: newMixer(), moved: sync.NewCond(new(sync.Mutex))}
+	p.ctx, p.cancel = context.WithCancelCause(ctx)
 	p.pictures = newPictures(p.ctx, cfg)
-	if p.encoder, err = startEncoder(p.ctx, cfg); err != nil {
-		p.cancel()
-	}
-	return p, err
+	p.video.share, p.audio.share = p.pictures.at, p.mixer.next
+	go func() {
+		err := p.encodeAll()
+		p.cancel(err)
+		p.done <- err
+	}()
+	return p
 }
 
 // Frame implements capture.Sink.
@@ -87,65 +101,121 @@ func (p *Programme) Frame(_ capture.Track, f *client.Frame) {
 // Tick implements capture.Sink.
 func (p *Programme) Tick(state capture.State) error {
 	p.heard = state.Heard
-	if p.start.IsZero() {
-		p.start = state.Heard
-		// ffmpeg reads its two inputs at its own pace, so neither may wait for the other.
-		p.tasks.Go(func() error { return p.feed(p.encoder.video, p.pictures.at) })
-		p.tasks.Go(func() error { return p.feed(p.encoder.audio, p.mixer.next) })
-		p.tasks.Go(func() error { return p.encoder.drain(p.start) })
-	}
 	p.pictures.follow(state.Tracks, p.Clock())
 	p.advance(earlier(p.heard, p.Clock().Add(-delay)), false)
+	if p.ctx.Err() == nil && p.heard.Sub(p.start)-lengthOf(int(p.fed.Load())) > maxLag {
+		if p.URL != "" { // Nobody wants a stream that late.
+			p.cancel(ErrBehind)
+		}
+		return ErrBehind
+	}
 	return context.Cause(p.ctx)
 }
 
 // Flowing reports whether the encoder has put anything out. For a stream, its server has then taken it.
 func (p *Programme) Flowing() bool {
-	return p.encoder.flowing.Load() && (!p.Untried || lengthOf(int(p.encoder.pictures.Load())) > trial)
+	return p.flowing.Load() && (!p.Untried || lengthOf(int(p.fed.Load())) > trial)
 }
 
 // Close encodes the rest of what was captured.
 func (p *Programme) Close() error {
-	defer p.cancel()
+	if p.heard.IsZero() {
+		p.cancel(nil)
+		return nil
+	}
 	p.advance(p.heard, true)
-	return p.tasks.Wait()
+	return <-p.done
 }
 
 func (p *Programme) advance(ready time.Time, closed bool) {
 	p.moved.L.Lock()
 	defer p.moved.L.Unlock()
+	if p.start.IsZero() {
+		p.start = p.heard
+	}
 	p.ready, p.closed = ready, closed
 	p.moved.Broadcast()
 }
 
-// await reports whether the programme goes on to a time, once all frames up to that have arrived.
-func (p *Programme) await(at time.Time) bool {
+// await returns a frame's time once all up to that has arrived, or false if the programme or ctx ends first.
+func (p *Programme) await(ctx context.Context, frame int) (at time.Time, goesOn bool) {
 	p.moved.L.Lock()
 	defer p.moved.L.Unlock()
-	for at.After(p.ready) && !p.closed {
-		p.moved.Wait()
+	for ; ctx.Err() == nil; p.moved.Wait() {
+		at = p.start.Add(lengthOf(frame))
+		if goesOn = !p.start.IsZero() && !at.After(p.ready); goesOn || p.closed {
+			return at, goesOn
+		}
 	}
-	return !at.After(p.ready)
+	return at, false
+}
+
+func (p *Programme) wake() {
+	p.moved.L.Lock()
+	defer p.moved.L.Unlock()
+	p.moved.Broadcast()
+}
+
+// encodeAll replaces an encoder that dies or stands still, and gives the next all that is not yet in a segment. A stream never connects twice.
+func (p *Programme) encodeAll() error {
+	for failures := 1; ; failures++ {
+		first := p.cut.Load()
+		err := p.encode(int(first))
+		if p.cut.Load() > first {
+			failures = 1
+		}
+		if err == nil || p.URL != "" || p.ctx.Err() != nil || failures == encoderTries {
+			return err
+		}
+		slog.Warn("replacing a recording's encoder", "error", err)
+	}
+}
+
+// encode runs one encoder, from some frame on.
+func (p *Programme) encode(first int) error {
+	ctx, cancel := context.WithCancel(p.ctx)
+	defer cancel()
+	tasks, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, p.wake)
+	e, err := startEncoder(ctx, p.Config, first)
+	if err != nil {
+		return err
+	}
+	// ffmpeg reads its two inputs at its own pace, so neither may wait for the other.
+	tasks.Go(func() error { return p.feed(ctx, e, e.video, &p.video, first) })
+	tasks.Go(func() error { return p.feed(ctx, e, e.audio, &p.audio, first) })
+	tasks.Go(func() error { return e.drain(func() { p.flowing.Store(true) }, p.take) })
+	return tasks.Wait()
 }
 
 // feed gives one of the encoder's inputs its share of each frame's time.
-func (p *Programme) feed(input *os.File, share func(at time.Time) ([]byte, error)) error {
-	for n := 0; ; n++ {
-		at := p.start.Add(lengthOf(n))
-		if !p.await(at) {
-			return p.encoder.end(input)
+func (p *Programme) feed(ctx context.Context, e *encoder, input *os.File, source *tape, first int) error {
+	for frame := first; ; frame++ {
+		at, goesOn := p.await(ctx, frame)
+		if !goesOn {
+			return cmp.Or(ctx.Err(), e.end(input))
 		}
-		if p.Clock().Sub(at) > maxLag {
-			return fmt.Errorf("the encoder is over %v behind: the recorder needs more cores or a lower --capacity", maxLag)
+		if p.URL != "" {
+			source.forget(frame + 1)
 		}
-		data, err := share(at)
+		data, err := source.play(frame, at)
 		if err == nil {
-			err = p.encoder.write(input, data)
+			err = e.write(input, data)
 		}
 		if err != nil {
 			return err
 		}
+		if input == e.video {
+			p.fed.Store(int64(frame) + 1)
+		}
 	}
+}
+
+func (p *Programme) take(s segment) {
+	end := int(p.cut.Add(int64(s.frames)))
+	p.Segment(s.data, p.start.Add(lengthOf(end-s.frames)), p.start.Add(lengthOf(end)))
+	p.video.forget(end)
+	p.audio.forget(end)
 }
 
 func lengthOf(frames int) time.Duration { return time.Duration(frames) * time.Second / frameRate }

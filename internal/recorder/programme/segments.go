@@ -17,24 +17,28 @@ const (
 	videoPID   = 0x100
 )
 
-// cutSegments cuts the encoder's transport stream before each table of programmes. It drops a last packet that is not whole.
-func cutSegments(stream io.Reader, start time.Time, take func(data []byte, from, to time.Time)) error {
-	var segment []byte
-	var cut, frames int
-	for packet := make([]byte, packetSize); ; segment = append(segment, packet...) {
+// segment is a piece of the transport stream that plays by itself.
+type segment struct {
+	data   []byte
+	frames int
+}
+
+// cutSegments cuts the encoder's transport stream before each table of programmes. It returns what follows the last cut.
+func cutSegments(stream io.Reader, take func(segment)) (rest segment, err error) {
+	for packet := make([]byte, packetSize); ; rest.data = append(rest.data, packet...) {
 		_, err := io.ReadFull(stream, packet)
-		head := binary.BigEndian.Uint16(packet[1:])
-		if (err != nil || head&pidMask == tablePID) && frames > cut {
-			take(segment, start.Add(lengthOf(cut)), start.Add(lengthOf(frames)))
-			segment, cut = make([]byte, 0, len(segment)), frames
-		}
 		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			return nil
+			return rest, nil
 		} else if err != nil {
-			return err
+			return rest, err
+		}
+		head := binary.BigEndian.Uint16(packet[1:])
+		if head&pidMask == tablePID && rest.frames > 0 {
+			take(rest)
+			rest = segment{data: make([]byte, 0, len(rest.data))}
 		}
 		if head&(unitStart|pidMask) == unitStart|videoPID {
-			frames++
+			rest.frames++
 		}
 	}
 }

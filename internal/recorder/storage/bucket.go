@@ -13,21 +13,14 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"golang.org/x/sync/errgroup"
 )
 
-const (
-	// A request has requestPatience, and the time that its bytes take at slowestRate a second.
-	requestPatience, slowestRate = 15 * time.Second, 256 << 10
-	// listPatience is for all the pages of a list.
-	listPatience = 10 * time.Minute
-	// piecesAtOnce is how many pieces of a file are fetched together.
-	piecesAtOnce = 16
-)
+// piecesAtOnce is how many pieces of a file are fetched together.
+const piecesAtOnce = 16
 
 var contentTypes = map[string]string{
 	".mp4": "video/mp4", ".mkv": "video/x-matroska", ".ts": "video/mp2t", ".m3u8": "application/vnd.apple.mpegurl", ".json": "application/json",
@@ -58,8 +51,13 @@ func NewBucket(cfg BucketConfig) (*Bucket, error) {
 	if found, _ := keys.GetWithContext(nil); found.AccessKeyID == "" || found.SecretAccessKey == "" {
 		return nil, errors.New("found no access key and secret in " + cmp.Or(cfg.CredentialsFile, "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"))
 	}
-	// The callers try again by themselves, and report the trouble meanwhile.
-	client, err := minio.New(cfg.Endpoint.Host, &minio.Options{Creds: keys, Secure: cfg.Endpoint.Scheme == "https", Region: cfg.Region, MaxRetries: 1})
+	secure := cfg.Endpoint.Scheme == "https"
+	transport, err := minio.DefaultTransport(secure)
+	if err != nil {
+		return nil, err
+	}
+	// The library's own retries would miss an answer that breaks off, and have no time limit for each try.
+	client, err := minio.New(cfg.Endpoint.Host, &minio.Options{Creds: keys, Secure: secure, Region: cfg.Region, MaxRetries: 1, Transport: retrier{transport}})
 	return &Bucket{client: minio.Core{Client: client}, name: cfg.Bucket, prefix: strings.Trim(cfg.Prefix, "/")}, err
 }
 
@@ -76,10 +74,6 @@ func (b *Bucket) folderKey(folder string) string {
 // Location implements Storage.
 func (b *Bucket) Location(name string) string { return "s3://" + b.name + "/" + b.key(name) }
 
-func within(ctx context.Context, size int64) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, requestPatience+time.Duration(size/slowestRate)*time.Second)
-}
-
 // explain names the object that an error is about, and gives it the meaning that it would have in a folder.
 func (b *Bucket) explain(name string, err error) error {
 	switch answer := minio.ToErrorResponse(err); {
@@ -93,26 +87,38 @@ func (b *Bucket) explain(name string, err error) error {
 	return fmt.Errorf("%s: %w", b.Location(name), err)
 }
 
-func (b *Bucket) put(ctx context.Context, name string, content io.Reader, size int64, options minio.PutObjectOptions) error {
-	const largestSinglePut = 5 << 30
-	ctx, cancel := within(ctx, size)
-	defer cancel()
-	// A recorder that died in a multipart upload would leave its parts behind, unseen and paid for.
-	options.ContentType, options.DisableMultipart = contentTypes[path.Ext(name)], size <= largestSinglePut
-	_, err := b.client.Client.PutObject(ctx, b.name, b.key(name), content, size, options)
-	return b.explain(name, err)
+func (b *Bucket) put(ctx context.Context, name string, content []byte, options minio.PutObjectOptions) error {
+	options.ContentType, options.DisableMultipart = contentTypes[path.Ext(name)], true
+	_, err := b.client.Client.PutObject(ctx, b.name, b.key(name), bytes.NewReader(content), int64(len(content)), options)
+	err = b.explain(name, err)
+	if errors.Is(err, fs.ErrExist) { // A try whose answer was lost may have written it.
+		if stored, failure := b.Read(ctx, name); failure == nil && bytes.Equal(stored, content) {
+			return nil
+		}
+	}
+	return err
+}
+
+func ifAbsent() (options minio.PutObjectOptions) {
+	options.SetMatchETagExcept("*")
+	return options
 }
 
 // Create implements Storage.
 func (b *Bucket) Create(ctx context.Context, name string, content io.Reader, size int64) error {
-	var options minio.PutObjectOptions
-	options.SetMatchETagExcept("*")
-	return b.put(ctx, name, content, size, options)
+	if size > partSize {
+		return b.upload(ctx, name, content, size)
+	}
+	whole, err := readExactly(content, size)
+	if err != nil {
+		return err
+	}
+	return b.put(ctx, name, whole, ifAbsent())
 }
 
 // Replace implements Storage.
 func (b *Bucket) Replace(ctx context.Context, name string, content []byte) error {
-	return b.put(ctx, name, bytes.NewReader(content), int64(len(content)), minio.PutObjectOptions{})
+	return b.put(ctx, name, content, minio.PutObjectOptions{})
 }
 
 // Update implements Storage.
@@ -131,13 +137,11 @@ func (b *Bucket) Update(ctx context.Context, name string, edit func(old []byte) 
 	if content == nil {
 		return nil
 	}
-	return b.put(ctx, name, bytes.NewReader(content), int64(len(content)), options)
+	return b.put(ctx, name, content, options)
 }
 
 // get returns an object of about the given size, and its ETag.
 func (b *Bucket) get(ctx context.Context, name string, size int64) ([]byte, string, error) {
-	ctx, cancel := within(ctx, size)
-	defer cancel()
 	body, info, _, err := b.client.GetObject(ctx, b.name, b.key(name), minio.GetObjectOptions{})
 	if err != nil {
 		return nil, "", b.explain(name, err)
@@ -156,8 +160,6 @@ func (b *Bucket) Read(ctx context.Context, name string) ([]byte, error) {
 
 // Size implements Storage.
 func (b *Bucket) Size(ctx context.Context, name string) (int64, error) {
-	ctx, cancel := within(ctx, 0)
-	defer cancel()
 	info, err := b.client.StatObject(ctx, b.name, b.key(name), minio.StatObjectOptions{})
 	return info.Size, b.explain(name, err)
 }
@@ -219,8 +221,6 @@ func (b *Bucket) CopyAppended(ctx context.Context, w io.Writer, name string, siz
 }
 
 func (b *Bucket) list(ctx context.Context, folder string, recursive bool) (objects []minio.ObjectInfo, err error) {
-	ctx, cancel := context.WithTimeout(ctx, listPatience)
-	defer cancel()
 	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.folderKey(folder), Recursive: recursive}) {
 		if object.Err != nil {
 			return nil, b.explain(folder, object.Err)
@@ -248,8 +248,6 @@ func (b *Bucket) RemoveAll(ctx context.Context, folder string) error {
 	if err != nil || len(objects) == 0 {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, listPatience)
-	defer cancel()
 	results, err := b.client.RemoveObjectsWithIter(ctx, b.name, slices.Values(objects), minio.RemoveObjectsOptions{})
 	if err != nil {
 		return b.explain(folder, err)

@@ -2,9 +2,7 @@
 package storage
 
 import (
-	"bytes"
 	"context"
-	"crypto/rand"
 	"io"
 )
 
@@ -15,6 +13,7 @@ type Storage interface {
 	Location(name string) string
 
 	// Create makes a file, whole or not at all. If there is one it changes nothing, and returns fs.ErrExist.
+	// If that file has the same bytes, it may return nil.
 	Create(ctx context.Context, name string, content io.Reader, size int64) error
 	// Replace sets the whole of a file that has only one writer.
 	Replace(ctx context.Context, name string, content []byte) error
@@ -34,16 +33,4 @@ type Storage interface {
 	Folders(ctx context.Context, folder string) ([]string, error)
 	// RemoveAll removes a folder, if it is there.
 	RemoveAll(ctx context.Context, folder string) error
-}
-
-// Check tries each right that a recorder needs, and leaves nothing behind.
-func Check(ctx context.Context, s Storage) error {
-	folder := ".check-" + rand.Text()
-	if err := s.Create(ctx, folder+"/file", bytes.NewReader([]byte{0}), 1); err != nil {
-		return err
-	}
-	if _, err := s.Read(ctx, folder+"/file"); err != nil {
-		return err
-	}
-	return s.RemoveAll(ctx, folder)
 }

@@ -119,7 +119,8 @@ func (l List) Announced() (announced []*signalpb.Recording) {
 
 // announcement has all that a participant is ever told of a recording.
 func announcement(r *logpb.Recording) *signalpb.Event {
-	return &signalpb.Event{Kind: &signalpb.Event_Recording{Recording: &signalpb.Recording{Id: r.Shown.Id, State: r.Shown.State, Format: r.Shown.Format}}}
+	told := &signalpb.Recording{Id: r.Shown.Id, State: r.Shown.State, Format: r.Shown.Format, Problem: publicProblem(r.Shown.Problem)}
+	return &signalpb.Event{Kind: &signalpb.Event_Recording{Recording: told}}
 }
 
 // Shown returns what the admin API says of the recordings.

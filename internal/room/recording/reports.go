@@ -106,7 +106,7 @@ func Lack(r *logpb.Recording, since, now time.Duration) *logpb.Entry {
 
 // Overdue returns the entry that a recording needs though nobody has asked for one, or nil. Now is the room's clock.
 func Overdue(r *logpb.Recording, now time.Duration) *logpb.Entry {
-	const noRecorder = "no recorder has taken the recording: none is running, or all are full"
+	const noRecorder = problemNoRecorder + ": none is running, or all are full"
 	if !Vacant(r) && r.Shown.State != Finishing {
 		return nil
 	}
@@ -115,7 +115,7 @@ func Overdue(r *logpb.Recording, now time.Duration) *logpb.Entry {
 		case shown.State == Starting && r.Failures >= maxFalseStarts:
 			shown.State, r.Part = Finishing, 0 // No part has anything to finish.
 		case shown.State == Finishing && r.Part == 0:
-			shown.State, shown.Problem = Failed, cmp.Or(shown.Problem, "the recording was stopped before a recorder had taken it")
+			shown.State, shown.Problem = Failed, cmp.Or(shown.Problem, problemNeverTaken)
 		case shown.State == Finishing && now > time.Duration(shown.Stopped.AsTime().UnixNano())+finishPatience:
 			shown.State, shown.Problem = Failed, "no recorder finished the recording within a day: "+cmp.Or(shown.Problem, noRecorder)
 		case Vacant(r) && now > time.Duration(r.ChangedUs)*time.Microsecond+vacantPatience:

@@ -8,6 +8,7 @@ import type {
   Recording,
   RoomEvents,
   Source,
+  StoppedRecording,
   Track,
 } from "./types.js";
 
@@ -69,7 +70,7 @@ function policyOf({
 
 const byId = (a: { id: number }, b: { id: number }) => a.id - b.id;
 
-type Name = "joined" | "left" | "published" | "unpublished" | "muted" | "granted" | "roster";
+type Name = "joined" | "left" | "published" | "unpublished" | "muted" | "granted" | "recordingStopped" | "roster";
 
 /** An event for the application, with its arguments. */
 export type Notice = { [N in Name]: [N, ...RoomEvents[N]] }[Name];
@@ -149,8 +150,7 @@ export class Roster {
         this.policy = policyOf(kind.value);
         return [];
       case "recording":
-        this.#record(kind.value);
-        return [];
+        return this.#record(kind.value);
       case "metadata":
         this.metadata = kind.value.value;
         return [];
@@ -164,10 +164,14 @@ export class Roster {
     origins.set(entry, this.#origin);
   }
 
-  #record({ id, state, format }: wire.Recording): void {
-    if (state === "starting" || state === "active" || state === "interrupted")
-      this.recordings.set(id, { id, state, format: format as Recording["format"] });
-    else this.recordings.delete(id);
+  #record({ id, state, format, problem }: wire.Recording): Notice[] {
+    const recording = { id, format: format as Recording["format"], problem };
+    if (state === "starting" || state === "active" || state === "interrupted") {
+      this.recordings.set(id, { ...recording, state });
+      return [];
+    }
+    this.recordings.delete(id);
+    return [["recordingStopped", { ...recording, state: state as StoppedRecording["state"] }]];
   }
 
   #join({ id, identity, name, attributes, grants }: wire.Participant): Notice[] {

@@ -102,6 +102,13 @@ export interface Recording {
   /** In the other two states nothing is being kept, and that can change at any moment. */
   readonly state: "active" | "starting" | "interrupted";
   readonly format: "mp4" | "hls" | "rtmp" | "tracks";
+  /** What is wrong with it now, such as tracks that it leaves out, or "". */
+  readonly problem: string;
+}
+
+/** A recording that has left the roster. */
+export interface StoppedRecording extends Omit<Recording, "state"> {
+  readonly state: "finishing" | "finished" | "failed";
 }
 
 /** Who may join. Moderators always may. */
@@ -191,6 +198,8 @@ export interface RoomEvents {
   muted: [track: Track];
   /** Somebody's grants have changed. */
   granted: [participant: Participant];
+  /** A recording was stopped, or its files are stored, or it has failed. Its `problem` then says why. */
+  recordingStopped: [recording: StoppedRecording];
   message: [message: Message];
   /** A message from `sendLossy`. Its sender may not be in the roster. */
   lossy: [message: Message];
