@@ -6,10 +6,9 @@
 
 **Cause.** An audio track may use 150 sequence numbers a second, and such frames need 200. A dropped packet's number counts too, since it takes an index of every listener's, so more than the excess is lost.
 
-**Change.** The encoder's `lantern.problem` now names the cause, and the table of its settings has the limit. The sound is still lost.
-We kept the limit, which the protocol has always stated. To carry frames of 2.5 ms would nearly triple what one talker can cost a room.
+**First answer.** We kept the limit, and had `lantern.problem` name the cause, since frames of 2.5 ms nearly triple what one talker can cost a room. A warning is no fix: the sound was still lost, and no recording said so.
 
-**Tried.** We charged a standard client's packet nine tenths of the time that it plays. The forwarder's tests then carried frames of 5 and 2.5 ms, and still limited them at twice their speed.
-That came too late to be tried with ffmpeg or the recorder, so it was left out, and the bug is open. Frames of 2.5 ms would also use up a listener's block of indexes in 10 s of a store outage.
+**Fix.** A standard client's audio packet is charged nine tenths of the time that it plays, if that is less than the usual charge. So any frame that Opus has passes at its own pace, and is limited at twice that. The warning is gone.
+Our own clients keep the protocol's limit of 150 packets a second. Frames of 2.5 ms use a listener's block of indexes in 10 s, so in a store outage her slot takes a spare SSRC sooner.
 
-**Tests.** `TestOpusFramesThatAreTooShortForTheLimitAreReported`. `TestAnEncodersShortOpusFramesAreHeard` is expected to fail.
+**Tests.** `TestAnEncodersShortOpusFramesAreHeard` heard 1,223 of 2,000 frames before. `TestAnEncodersOpusFramesPassAtTheirOwnPaceAndNoFaster` holds the limit.
