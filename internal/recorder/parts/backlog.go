@@ -33,7 +33,9 @@ func pulse(ctx context.Context, place Place, part string) (stop func()) {
 }
 
 // Pulse has any finisher wait for the part until stop is called, as it must while an encoder still holds some of it.
-func (w *Writer) Pulse(ctx context.Context) (stop func()) { return pulse(ctx, w.place, w.manifest.Name) }
+func (w *Writer) Pulse(ctx context.Context) (stop func()) {
+	return pulse(ctx, w.place, w.manifest.Name)
+}
 
 // AwaitBacklogs must precede Finish if another recorder may still hold what the storage would not take. It fails
 // while the storage takes no writes, and otherwise returns once no part has changed for several of a Writer's retries.

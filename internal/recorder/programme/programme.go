@@ -143,7 +143,8 @@ func (p *Programme) await(ctx context.Context, frame int) (at time.Time, goesOn 
 	defer p.moved.L.Unlock()
 	for ; ctx.Err() == nil; p.moved.Wait() {
 		at = p.start.Add(lengthOf(frame))
-		if goesOn = !p.start.IsZero() && !at.After(p.ready); goesOn || p.closed {
+		goesOn = !p.start.IsZero() && !at.After(p.ready)
+		if goesOn || p.closed {
 			return at, goesOn
 		}
 	}

@@ -70,7 +70,8 @@ function policyOf({
 
 const byId = (a: { id: number }, b: { id: number }) => a.id - b.id;
 
-type Name = "joined" | "left" | "published" | "unpublished" | "muted" | "granted" | "recordingStopped" | "roster";
+type Name =
+  "joined" | "left" | "published" | "unpublished" | "muted" | "granted" | "recordingStopped" | "roster";
 
 /** An event for the application, with its arguments. */
 export type Notice = { [N in Name]: [N, ...RoomEvents[N]] }[Name];
