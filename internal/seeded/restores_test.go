@@ -210,7 +210,9 @@ func TestSomebodyWhomARestoredLogHasJoinsAgain(t *testing.T) {
 			restore := c.backUp(d)
 			resume := c.lose(d, ada).ticketed()
 			restore()
-			d.w.Require(d.claim().Epoch > resume.Served, "P3", "epoch %x follows %x", d.claim().Epoch, resume.Served)
+			// Packets carry only the low half.
+			rises := d.claim().Epoch > resume.Served && uint32(d.claim().Epoch) > uint32(resume.Served)
+			d.w.Require(rises, "P3", "epoch %x follows %x", d.claim().Epoch, resume.Served)
 			expect(t, "her resume", d.arrive(resume).closed.GetCode(), codeRejoin)
 			back := d.arrive(ada.again("ada")).attached
 			expect(t, "her meeting", back.GetLife(), ada.attached.GetLife())
