@@ -44,12 +44,11 @@ type shard struct {
 	// punctual makes fake workers promise each heartbeat as real ones do. Otherwise they ask for all the time
 	// that the store will give, since a busy machine can stop this process for longer than a worker may be silent.
 	punctual atomic.Bool
-	// stalled has the id of each punctual worker that was late with a heartbeat.
-	stalled sync.Map
+	stalls   *stalls
 }
 
 func newShard(t testing.TB, addresses []string, folder func(credentials.Role) string) *shard {
-	s := &shard{TB: t, addresses: addresses, credentials: map[credentials.Role]*credentials.Set{}}
+	s := &shard{TB: t, stalls: newStalls(), addresses: addresses, credentials: map[credentials.Role]*credentials.Set{}}
 	for _, role := range []credentials.Role{credentials.Store, credentials.Worker, credentials.Gateway, credentials.Admin} {
 		set, err := credentials.Load(folder(role))
 		if err != nil {

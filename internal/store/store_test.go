@@ -27,15 +27,9 @@ func (s *shard) awaitProgress(workers ...*fakeWorker) {
 		acks := 0
 		s.await("acknowledgements", func() bool {
 			acks += len(takeWaits(w))
-			return acks >= 50 || s.hasStalled(w.id) && held(w) == 0
+			return acks >= 50 || s.stalls.befell(w.id) && held(w) == 0
 		})
 	}
-}
-
-// hasStalled reports whether the machine has given the store good cause to fail a worker. In virtual time it never has.
-func (s *shard) hasStalled(worker uint64) bool {
-	_, stalled := s.stalled.Load(worker)
-	return stalled
 }
 
 // bePunctual returns once the leader holds every worker to the usual timeout.
@@ -47,7 +41,7 @@ func (s *shard) bePunctual() {
 	})
 }
 
-// checkNoRoomMoved excepts the rooms of some workers, and of those that were really silent.
+// checkNoRoomMoved excepts the rooms of some workers, and those that moved while their worker was really silent.
 func (s *shard) checkNoRoomMoved(except ...*fakeWorker) {
 	s.Helper()
 	if !s.punctual.Load() {
@@ -55,7 +49,7 @@ func (s *shard) checkNoRoomMoved(except ...*fakeWorker) {
 	}
 	for _, room := range s.inspect().GetRooms() {
 		from := room.GetClaim().GetPrevious().GetId()
-		failed := s.hasStalled(from) || slices.ContainsFunc(except, func(w *fakeWorker) bool { return w.id == from })
+		failed := s.stalls.explain(room.GetClaim()) || slices.ContainsFunc(except, func(w *fakeWorker) bool { return w.id == from })
 		if room.GetClaim().GetCause() != logpb.Claim_CAUSE_CREATED && !failed {
 			s.Fatalf("a room moved: %v", room)
 		}

@@ -49,7 +49,13 @@ func (s *shard) startWorker(name string) *fakeWorker {
 	ctx, kill := context.WithCancel(s.Context())
 	w := &fakeWorker{id: rand.Uint64(), kill: kill, rooms: map[string]*fakeRoom{}, acked: map[string]uint64{}}
 	cfg := s.config(credentials.Worker, &clusterpb.Hello{Worker: &logpb.Worker{Id: w.id, Name: name}, Version: room.Version})
-	cfg.OnLeader, cfg.OnMessage = w.sync, w.receive
+	cfg.OnLeader = w.sync
+	cfg.OnMessage = func(shard int, m *clusterpb.FromStore) {
+		if claim := m.GetAssign().GetLog().GetClaim(); claim != nil {
+			s.stalls.noteClaim(claim, time.Now())
+		}
+		w.receive(shard, m)
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.store = shards.Dial(ctx, cfg)
@@ -73,7 +79,7 @@ func (s *shard) keepBeating(ctx context.Context, w *fakeWorker, observers uint32
 		}
 		// The link's own goroutine may add to the delay.
 		if punctual && time.Since(last)-every > health.FailAfter/2 {
-			s.stalled.Store(w.id, true)
+			s.stalls.noteLate(w.id, last, time.Now())
 		}
 		last = now
 	}
