@@ -71,11 +71,15 @@ func (t *trial) wornOut(r *room, keyed moment, claim epochSpan) bool {
 	down := func(f record.Fault) span { // With the time to catch up, restarts in a row would count as one.
 		return common(t.restarting(f), f.Span)
 	}
-	doubts := slices.DeleteFunc(t.twoAtOnce(down), func(doubt span) bool { return t.servedAfter(doubt.From) < keyed || doubt.From > claim.claimed })
-	if len(doubts) == 0 || len(doubts) > restarts {
-		return len(doubts) > restarts
+	otherKeys := func(doubt span) bool { return t.servedAfter(doubt.From) < keyed || doubt.From > claim.claimed }
+	if len(slices.DeleteFunc(t.twoAtOnce(down), otherKeys)) > restarts {
+		return true
 	}
-	// Nodes that were down together need not compare logs. Only a leap of the room's epoch shows that they did.
+	// Nodes may compare logs if one goes down before another has caught up. Only a leap of the room's epoch shows that they did.
+	doubts := slices.DeleteFunc(t.twoAtOnce(t.restarting), otherKeys)
+	if len(doubts) == 0 {
+		return false
+	}
 	sinceLeap := 0
 	for i, e := range r.epochSpans[1:] {
 		switch {

@@ -8,7 +8,8 @@ import (
 	"github.com/lanternwork/lantern/audit/record"
 )
 
-// In each story, r is a restart of most store nodes, s one after which they compared no logs, m a move, and k a handshake.
+// In each story, r is a restart of most store nodes, s one after which they compared no logs, t one in turn that made them
+// compare logs all the same, m a move, and k a handshake.
 // The last move is the one in question.
 func TestKeysWearOutOnlyAtTheDocumentedLimits(t *testing.T) {
 	moves := func(n int) string { return strings.Repeat("m", n) }
@@ -27,6 +28,9 @@ func TestKeysWearOutOnlyAtTheDocumentedLimits(t *testing.T) {
 		"r" + moves(15) + "rm":            false,
 		"r" + moves(16) + "rm":            true,
 		"r" + moves(16) + "krm":           false,
+		"t" + moves(15):                   false,
+		"t" + moves(16):                   true,
+		"tk" + moves(16):                  false,
 		"s" + moves(20):                   false,
 		"r" + moves(10) + "s" + moves(5):  false,
 		"r" + moves(10) + "s" + moves(6):  true,
@@ -43,6 +47,12 @@ func TestKeysWearOutOnlyAtTheDocumentedLimits(t *testing.T) {
 			case 's':
 				for _, node := range []string{"s1", "s2"} {
 					faults = append(faults, record.Fault{Span: span{From: at, To: at + time.Second}, Action: record.Kill, Role: record.Store, Node: node})
+				}
+			case 't':
+				epoch += 1 << 16
+				for i, node := range []string{"s1", "s2"} {
+					from := at + moment(i)*600*time.Millisecond
+					faults = append(faults, record.Fault{Span: span{From: from, To: from + 400*time.Millisecond}, Action: record.Kill, Role: record.Store, Node: node})
 				}
 			case 'm':
 				epoch++
