@@ -12,11 +12,11 @@ An easing stays only if the brief or the design allows what it excuses, and a pl
 | A first picture has its own limit (7c5fa215) | Stays. The brief limits interruptions, and no server can shorten the round trips | Planted waits of 200 ms, and of 360 ms from far away, are caught. So is a later gap |
 | Simulated keyframes are smaller (f37d3eef) | Stays, since they follow recordings of browsers. Figures from the two simulators cannot be compared | Read. `TestAPacedCameraSendsLikeTheHardestRecording` holds the model to them |
 | Sound under `loss_burst` could stop for 2 s (f37d3eef) | **Narrowed** to 300 ms and two of the longest bursts | A drain that silenced a talker for 1.9 s had passed. With bursts of 40 ms, 500 ms now fails |
-| Behind a thin uplink, video has no limit and sound has 2 s (f37d3eef) | **Too wide, and still open** | With a limit of 2 s on video, a run with no fault fails: [bug 1540](1540-a-falling-uplink-freezes-video.md) |
+| Behind a thin uplink, video has no limit and sound has 2 s (f37d3eef) | Too wide, and [since narrowed](2208-checks-that-blamed-the-wrong-thing.md) | With a limit of 2 s on video, a run with no fault fails: [bug 1540](1540-a-falling-uplink-freezes-video.md) |
 | A screen's frames may be 5 s old, and its first has 4 s more (82a7543a) | Stays. That is the publisher's own time to send a page | A frame that comes 350 ms after it has left is caught. A server's delay within the 4 s would not be |
 | `steal` excuses refusals for overload (f37d3eef) | Stays. The design lets a process that is behind refuse, with the true reason | Read. It shares the rule of `throttle`, whose planted refusals are caught |
 | `steal` allowed gaps of 2 s (f37d3eef) | **Narrowed** to 300 ms and the longest stop, for rooms that do not move | A gap of 430 ms under stops of 80 ms had passed, and now fails. Small real runs pass, with 138 ms at most on paths with no loss |
-| `steal` excuses declaring a worker failed (f37d3eef) | **Too wide, and still open,** since slow is not dead | Read. The product does it: `TestAWorkerIsNotFailedForItsFirstShortStall` is expected to fail |
+| `steal` excuses declaring a worker failed (f37d3eef) | Too wide, since slow is not dead, and [since narrowed](2208-checks-that-blamed-the-wrong-thing.md) | Read. The product does it: `TestAWorkerIsNotFailedForItsFirstShortStall` is expected to fail |
 | Without gateways, three quarters of the paired streams must return (5bcc0fb3) | Stays. A missing standby may cost time, and all are still held to 2 s | The record in which media waits for the gateways is caught |
 | That rule was off for 10 s after any outage (82016a4e) | **Narrowed** to outages of about 2 s or more, as in the worker | `TestOnlyALongOutageMakesLaterTakeoversNeedSignalling` failed before. A small audit with two outages passes |
 | Keys may be dropped after 15 moves (167aa9ce) | Stays. The other choice is to use an index twice | `TestKeysWearOutOnlyAtTheDocumentedLimits`, and the records with needless handshakes |

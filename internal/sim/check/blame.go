@@ -67,6 +67,10 @@ func (t *trial) blame(g gap) (fault int, limit time.Duration) {
 			fault = i
 		}
 	}
+	// A relay's crash stops media whatever else goes on. Anybody may have been on that relay.
+	if i := slices.IndexFunc(t.timeline.Faults, func(f Fault) bool { return f.crashesRelay() && g.touches(Span{f.At, f.At + relayReturn}) }); i >= 0 {
+		fault = i
+	}
 	if fault == noFault && g.To < t.measured.From {
 		return fault, Never // The warm-up has its own patience.
 	}
@@ -81,10 +85,8 @@ func (t *trial) blame(g gap) (fault int, limit time.Duration) {
 	switch network := group.Network; {
 	case network.Downlink.Limited() && (!g.audio() || fault == noFault), network.Loss > heavyLoss:
 		return fault, Never
-	case group.ThinUplink() && !g.audio():
-		return fault, Never // The publisher may stop a layer, or have a long queue.
 	case group.ThinUplink():
-		return fault, recoveryLimit
+		return fault, recoveryLimit + g.sending // The publisher may stop a layer, or have a long queue.
 	case network.LossBurst > 0 && g.audio():
 		// A burst lasts up to twice the mean, and the listener's may follow the talker's.
 		return fault, unexplainedGap + 2*2*network.LossBurst + stolen
@@ -95,8 +97,8 @@ func (t *trial) blame(g gap) (fault int, limit time.Duration) {
 		return fault, noticeableGap + 2*network.RoundTrip() + g.sending + stolen - g.lead
 	case stolen > 0:
 		return fault, unexplainedGap + stolen
-	case fault != noFault && t.timeline.Faults[fault].hits(scenario.Relay) && t.timeline.Faults[fault].failure():
-		return fault, recoveryLimit // Anybody may have been on that relay.
+	case fault != noFault && t.timeline.Faults[fault].crashesRelay():
+		return fault, recoveryLimit
 	case fault != noFault:
 		return fault, noticeableGap
 	}

@@ -152,12 +152,11 @@ func (in *inflow) mark(a *assembly, layer, part int) bool {
 
 // settle counts the frames up to a number, of which nothing more is expected.
 func (in *inflow) settle(p *Participant, through uint32) {
+	split := false
 	for in.settled < through {
 		in.settled++
 		best := in.best(in.settled)
-		if best.total > 1 {
-			in.dropFar()
-		}
+		split = split || best.total > 1
 		captured := in.cadence.At(in.settled)
 		for len(in.due) > 0 && in.due[0].To < captured {
 			in.due, in.started = in.due[1:], false
@@ -166,6 +165,9 @@ func (in *inflow) settle(p *Participant, through uint32) {
 		if len(in.due) > 0 && in.due[0].From <= captured && (best.state&usable != 0 || captured+in.usableAge() <= in.due[0].To) {
 			in.count(p, best, captured)
 		}
+	}
+	if split {
+		in.dropFar()
 	}
 }
 

@@ -14,6 +14,14 @@ const (
 	noticeableGap = 200 * time.Millisecond
 	// recoveryLimit bounds the 99th percentile of a failure's gaps.
 	recoveryLimit = 2 * time.Second
+	// relayReturn is how long after a relay's crash its people's gaps may begin.
+	relayReturn = 600 * time.Millisecond
+	// failingSilence is how long a worker must be silent to be given up on no other evidence.
+	failingSilence = 300 * time.Millisecond
+	// settlingIn is how long after its first handshake a participant without media may still be joining.
+	settlingIn = time.Second
+	// mostDials is how many dials of one join are the client's own time while a gateway is at fault.
+	mostDials = 3
 	// mediaGrace is how long a source's packets may still come once it is not due.
 	mediaGrace = time.Second
 	// refusalLimit is how quickly a request is refused without a quorum.

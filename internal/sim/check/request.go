@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/sim/scenario"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -20,6 +21,10 @@ type Request struct {
 	refusal            *signalpb.Error
 	// refusedAt is the gateway that brought a join's refusal.
 	refusedAt string
+	// dials counts the connections that were begun for a join.
+	dials int
+	// sentTo has the gateways that got a join.
+	sentTo []visit
 }
 
 type outcome uint8
@@ -110,10 +115,10 @@ func (t *trial) judgeRequests(p *Participant) {
 			if !outage.Contains(r.sent) {
 				continue
 			}
-			deadline := r.sent + refusalLimit + Span{r.sent, r.decided}.overlap(t.unheard...)
+			deadline := r.sent + refusalLimit + t.travel(r) + Span{r.sent, r.decided}.overlap(t.unheard...)
 			if r.outcome == acknowledged && r.decided < outage.To {
 				p.found(AckedWithoutQuorum, r.decided, "%v was sent %v into an outage, and acknowledged during it", r, r.sent-outage.From)
-			} else if r.sent > outage.From+refusalLimit && deadline < min(outage.To, t.stop, r.decided) {
+			} else if r.sent > outage.From+refusalLimit && deadline < min(outage.To, t.stop, r.decided) && !t.lostWithGateway(r) {
 				p.found(RequestUnanswered, r.sent, "%v was sent %v into an outage, and not refused within %v", r, r.sent-outage.From, refusalLimit)
 			}
 		}
@@ -121,7 +126,7 @@ func (t *trial) judgeRequests(p *Participant) {
 		case undecided:
 			// A client repeats a refused join by itself, so one may have only just been sent.
 			waited := t.stop - r.sent - Span{r.sent, t.stop}.overlap(t.unheard...)
-			if waited > refusalLimit && !touches(Span{t.stop, t.stop}, t.noQuorum) {
+			if waited > refusalLimit+t.travel(r) && !touches(Span{t.stop, t.stop}, t.noQuorum) {
 				p.found(RequestUnanswered, r.sent, "%v was still pending at the end, after %v", r, t.stop-r.sent)
 			}
 		case refused:
@@ -129,6 +134,31 @@ func (t *trial) judgeRequests(p *Participant) {
 		case acknowledged, abandoned:
 		}
 	}
+}
+
+// lostWithGateway reports a join whose gateway was killed before its answer could have come.
+// Nobody can tell whether it has committed, so it must stay pending.
+func (t *trial) lostWithGateway(r *Request) bool {
+	for _, v := range r.sentTo {
+		underWay := Span{v.since, v.since + t.room.group().Network.RoundTrip() + promptAck}
+		killed := func(f Fault) bool {
+			return f.Do == scenario.Kill && slices.Contains(f.Gateways, v.url) && underWay.Contains(f.At)
+		}
+		if slices.ContainsFunc(t.timeline.Faults, killed) {
+			return true
+		}
+	}
+	return false
+}
+
+// travel is how long a join's dials spend on the emulated network, which no server can shorten.
+// One that the client must repeat counts only while a gateway is at fault.
+func (t *trial) travel(r *Request) time.Duration {
+	dials, waiting := min(r.dials, 1), Span{r.sent, r.decided}
+	if slices.ContainsFunc(t.timeline.Faults, func(f Fault) bool { return f.hits(scenario.Gateway) && waiting.touches(Span{f.At, f.Until}) }) {
+		dials = min(r.dials, mostDials)
+	}
+	return time.Duration(dials*t.room.run.scenario.Cluster.DialTrips()) * t.room.group().Network.RoundTrip()
 }
 
 func (t *trial) countRequest(r *Request) {

@@ -99,6 +99,13 @@ func (f Fault) hits(role scenario.Role) bool {
 
 func (f Fault) failure() bool { return !f.Do.Planned() && f.Do != scenario.Add }
 
+func (f Fault) crashesRelay() bool { return f.hits(scenario.Relay) && f.failure() }
+
+// justifiesVerdict reports whether a worker that it hits may be declared failed. Slow is not dead.
+func (f Fault) justifiesVerdict() bool {
+	return f.failure() && (f.Do != scenario.Steal || f.LongestStop >= failingSilence)
+}
+
 // soon is the time over which bystanders and frozen time are measured.
 func (f Fault) soon() Span { return Span{f.At, f.At + aftermath} }
 

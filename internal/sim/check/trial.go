@@ -98,7 +98,7 @@ func (t *trial) judgeMoves() {
 		moved, caused, justified := epochSpans[i], false, false
 		for j, f := range t.timeline.Faults {
 			if slices.ContainsFunc(t.injections[j], func(b injection) bool { return b.next == moved }) {
-				caused, justified = true, justified || f.failure()
+				caused, justified = true, justified || f.justifiesVerdict()
 			}
 		}
 		for j, f := range t.timeline.Faults {
@@ -204,6 +204,9 @@ func (t *trial) silentGaps(p *Participant) (gaps []gap) {
 			}
 			if served {
 				s.From = b.next.since()
+			}
+			if served && p.connected > s.From-settlingIn && s.length() < recoveryLimit {
+				continue // That wait is part of the time to join.
 			}
 			gaps = append(gaps, gap{Span: s, length: s.To - s.From, slot: noSlot})
 		}

@@ -92,7 +92,8 @@ func (p *Participant) Receives(packet Packet, now time.Duration) {
 	frame, offset, intact := identify(packet.Payload, now)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.over {
+	// Rooms are closed one by one, and the generator waits for each. What comes meanwhile says nothing of the servers.
+	if p.over || now > time.Duration(p.room.run.stop.Load()) {
 		return
 	}
 	p.handedOver(packet.Epoch, "media", now)

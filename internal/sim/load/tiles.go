@@ -53,8 +53,25 @@ func (p *person) unwatched(slot int) *capture {
 	return pick(p.room.videos, p.random, func(c *capture) bool { return c.screen() == p.forScreen(slot) && c.p != p && p.slotOf(c) < 0 })
 }
 
+// slotsAtJoin is the most video slots that a join may ask for.
+const slotsAtJoin = 32
+
+// takeSlots fills the tiles that the join brought, and the rest once the room has added their slots.
+func (p *person) takeSlots() {
+	p.slots = min(len(p.tiles), slotsAtJoin)
+	p.fillTiles()
+	if p.slots == len(p.tiles) {
+		return
+	}
+	grow := func() *client.Request { return p.client.GrowSlots(len(p.tiles), 0) }
+	p.changeThen(check.Attempt{Due: p.room.g.now()}, grow, func() bool { return !p.leaving }, func() {
+		p.slots = len(p.tiles)
+		p.fillTiles()
+	})
+}
+
 func (p *person) fillTiles() {
-	for slot := range p.tiles {
+	for slot := range p.slots {
 		if !p.joined || p.leaving || p.tiles[slot].video != nil {
 			continue
 		}

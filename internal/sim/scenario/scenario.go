@@ -137,3 +137,11 @@ const (
 type Spread struct {
 	At, Over time.Duration
 }
+
+// DialTrips is how many round trips a connection to a gateway takes: for TCP, for any TLS, and for the upgrade.
+func (c Cluster) DialTrips() int {
+	if c.TLS {
+		return 3
+	}
+	return 2
+}
