@@ -133,6 +133,7 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 - [The relay](relay.md)
 - [WHIP and WHEP](whip.md)
 - [LiveKit's clients](livekit.md), and [its room service and webhooks](livekit-server.md)
+- [A LiveKit client's call moves between gateways](moving-calls.md)
 - [Frozen relays and gateways](frozen-processes.md)
 - [The browser SDK](browser.md)
 - [Keeping a gateway, and finding another](client-signalling.md)

@@ -69,10 +69,9 @@ In those runs Firefox's relayed picture stood for up to 3,490 ms at a worker's k
 A frozen relay at first cost 10.6 to 11.4 s for three of the clients, which was the wait for a dead data channel. Now, when the owner reports a client as away, the call pings its WebSocket and its data channel, and asks for a resume if only the first answers.
 That brought the median to about 4 s. But the kernel sends each new port to the frozen relay half of the time, and the Go SDK needs two good ports at once: one of its calls took seven rejoins. Relays have since learned to [take a frozen one's share of the port](frozen-processes.md), and the table above is from before that.
 
-## Not built
+## Later
 
-A call cannot move to another gateway. That would take the DTLS state, sealed in the client's token and resumed at a record number that the log makes unique, and then a restart of SCTP (RFC 9260, section 5.2.4), which every client's stack would have to accept.
-It is the next thing worth trying, since each upgrade of the gateways now costs every such client a rejoin.
+A call could at first not leave its gateway. [Now it moves](moving-calls.md), with an SCTP of our own in place of pion's.
 
 ## What the clients needed
 

@@ -1,155 +1,361 @@
-// Package datachannel is a server's end of a client's WebRTC data channels (RFC 8831).
+// Package datachannel is a server's end of a client's WebRTC data channels (RFC 8831), which another process can take over.
+//
+// It has the parts of SCTP and of DTLS's record layer that this needs, since no library gives their state away. It is pure:
+// it takes the time as an argument, and hands packets to a function. journal/moving-calls.md has the reasons.
 package datachannel
 
 import (
-	"context"
-	"errors"
+	"bytes"
 	"fmt"
-	"io"
-	"net"
-	"sync"
+	"math/rand/v2"
+	"slices"
+	"time"
 
-	"github.com/pion/datachannel"
-	"github.com/pion/logging"
-	"github.com/pion/sctp"
+	"github.com/lanternwork/lantern/proto/livekitpb"
 )
 
 const (
-	// maxChannels counts all that a client ever opens.
-	maxChannels = 16
-	// window is how many bytes a client may send that have yet to be read.
-	window = 256 << 10
-	// usualMessage is the size of a channel's buffer until a larger message has come.
-	usualMessage = 4 << 10
-	// Most losses are those of a handoff, which is over in a moment, so a retransmission does not wait long. These are in ms.
-	minTimeout, maxTimeout = 200, 2000
+	// maxChannels is above what any client has open, and maxLabel above their labels' sizes.
+	maxChannels, maxLabel = 16, 32
+	streams               = 1024
+	// The payload protocols of RFC 8831 section 8, and the message types of RFC 8832 section 8.2.1.
+	protocolControl, protocolBinary = 50, 53
+	controlAck, controlOpen         = 2, 3
+	// What a client has not sent again while it answered this many probes has been acknowledged by a predecessor that crashed.
+	gapProbes = 5
 )
 
-var quiet = &logging.DefaultLoggerFactory{Writer: io.Discard, DefaultLogLevel: logging.LogLevelDisabled}
+type channel = livekitpb.Association_Channel
 
-// Channel is one that the server opens.
-type Channel struct {
-	Label string
-	// Lossy messages are sent once, and arrive in any order.
-	Lossy bool
-}
-
-// Config describes an Association. Its functions are called from any goroutine.
+// Config describes an Association.
 type Config struct {
-	// Own are opened by the server, which must have been the DTLS server.
-	Own []Channel
+	// Own are the labels of the channels that the server opens. It must have been the DTLS server.
+	Own []string
+	// Lossy is the label of the channel whose messages are sent once, and arrive in any order.
+	Lossy string
 	// MaxMessage bounds what the client may send. A larger message ends the association.
 	MaxMessage int
-	// Opened says that another channel can be sent on.
-	Opened func()
-	// Receive takes a message, which is valid only during the call. Its channel waits meanwhile.
-	Receive func(label string, message []byte)
+	// Write sends a packet, and may keep it.
+	Write func(packet []byte)
+	// ReceiveLossy takes each lossy message as it comes. All others wait to be read.
+	ReceiveLossy func(message []byte)
+	// Follows reports that a message is known to be the client's next. After a crash, that saves waiting for its retransmission.
+	Follows func(message []byte) bool
 }
 
-// Association is all of a client's channels. Its zero value has none yet, and any goroutine may call its methods.
+// Association is all of a client's channels. The client begins it.
 type Association struct {
-	mu      sync.Mutex
-	sctp    *sctp.Association
-	sent    int
-	byLabel map[string]*datachannel.DataChannel
+	cfg         Config
+	ownTag      uint32
+	established bool
+	channels    []*channel
+	in          receiver
+	out         sender
+	packets     packer
+
+	// leaping says that the client has yet to skip to the TSN and SSNs from which this process sends.
+	leaping bool
+	// inherited says that a process has crashed on the way. stuck counts the probes that were answered since a gap last closed.
+	inherited bool
+	stuck     int
+	// promised is the TSN from which the last summary was made, and changed says that its channels are out of date.
+	promised uint32
+	changed  bool
+	answers  int
+	// Deaf drops the client's messages unacknowledged.
+	Deaf bool
 }
 
-// Serve runs the association over a DTLS connection, until that or ctx ends. It returns once all that had arrived has been received.
-func (a *Association) Serve(ctx context.Context, conn net.Conn, cfg Config) error {
-	var readers sync.WaitGroup
-	defer readers.Wait()
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	tooLarge := fmt.Errorf("the client has sent a data packet of over %d bytes", cfg.MaxMessage)
-	watch := &jamWatch{Conn: conn, jammed: func() { fail(tooLarge) }}
-	read := func(channel *datachannel.DataChannel) {
-		if err := a.read(channel, cfg, watch); errors.Is(err, io.ErrShortBuffer) {
-			fail(tooLarge)
-		} else if !errors.Is(err, io.EOF) {
-			fail(err)
+// New returns an association that waits for its client.
+func New(cfg Config) *Association {
+	first := rand.Uint32()
+	return &Association{
+		cfg: cfg, ownTag: rand.Uint32() | 1, out: newSender(first), promised: first, packets: packer{write: cfg.Write},
+		in: receiver{early: map[uint32]*chunk{}, advertised: window},
+	}
+}
+
+// Receive takes a packet, which DTLS has authenticated. An error ends the association.
+func (a *Association) Receive(now time.Time, packet []byte) error {
+	if len(packet) <= commonHeader || be.Uint32(packet[4:]) != a.ownTag && packet[commonHeader] != typeInit {
+		return nil
+	}
+	a.out.backoffs = 0 // The path is back, if it was gone.
+	for kind, value := range items(packet[commonHeader:]) {
+		if err := a.take(now, byte(kind>>8), byte(kind), value); err != nil {
+			return err
 		}
 	}
-	// Both ends begin, as RFC 8841 section 9.3 asks.
-	association, err := sctp.ClientContext(ctx, sctp.WithNetConn(watch), sctp.WithLoggerFactory(quiet), sctp.WithMaxMessageSize(window),
-		sctp.WithMaxReceiveBufferSize(window), sctp.WithRTOMin(minTimeout), sctp.WithRTOMax(maxTimeout), sctp.WithEnableInterleaving(false))
-	if err != nil {
+	return nil
+}
+
+func (a *Association) take(now time.Time, kind, flags byte, value []byte) error {
+	switch {
+	case kind == typeAbort || kind == typeShutdown:
+		return ErrClosed
+	case kind == typeInit && !a.established:
+		a.answerInit(value)
+	case kind == typeCookie && a.packets.tag != 0:
+		a.establish()
+	case !a.established:
+	case kind == typeData && len(value) > dataHeader && !a.Deaf:
+		return a.takeData(now, &chunk{
+			Tsn: be.Uint32(value), Flags: uint32(flags), Stream: uint32(be.Uint16(value[4:])), Protocol: be.Uint32(value[8:]), Data: bytes.Clone(value[dataHeader:]),
+		})
+	case kind == typeSack:
+		return a.takeSack(now, value)
+	case kind == typeForward && len(value) >= 4:
+		return a.change(func() { a.in.skipThrough(be.Uint32(value)) })
+	case kind == typeHeartbeat && len(value) < maxFragment:
+		a.packets.add(typeHeartbeatAck, 0, value, nil)
+	case kind == typeHeartbeatAck:
+		return a.change(a.takeAnswer)
+	case kind == typeReconfig:
+		a.takeResets(value)
+	}
+	return nil
+}
+
+// answerInit needs no real cookie, since DTLS has shown who the client is.
+func (a *Association) answerInit(init []byte) {
+	const fixed = 16
+	if len(init) < fixed {
+		return
+	}
+	a.packets.flush()
+	a.packets.tag, a.in.received = be.Uint32(init), be.Uint32(init[12:])-1
+	params := appendItem(nil, paramForward)
+	params = appendItem(params, paramExtensions, []byte{typeReconfig, typeForward})
+	params = appendItem(params, paramCookie, words(a.ownTag))
+	a.packets.add(typeInitAck, 0, words(a.ownTag, window, streams<<16|streams, a.out.next()), params)
+	a.packets.flush()
+}
+
+func (a *Association) establish() {
+	a.packets.add(typeCookieAck, 0, nil, nil)
+	if a.established {
+		return
+	}
+	a.established, a.changed = true, true
+	for i, label := range a.cfg.Own {
+		// The DTLS server has the odd streams (RFC 8832 section 6).
+		const reliable, sentOnceInAnyOrder = 0, 0x81
+		c, kind := a.open(uint32(2*i+1), label), uint32(reliable)
+		if label == a.cfg.Lossy {
+			kind = sentOnceInAnyOrder
+		}
+		a.queue(c, protocolControl, 0, append(words(controlOpen<<24|kind<<16, 0, uint32(len(label))<<16), label...))
+	}
+}
+
+// takeSack fails if the client has come beyond the ceilings. Somebody else has then gone on from the same summary, and what follows would pass for copies.
+func (a *Association) takeSack(now time.Time, sack []byte) error {
+	before := a.out.acked
+	if err := a.out.takeSack(now, sack); err != nil || a.out.acked == before {
 		return err
 	}
-	context.AfterFunc(ctx, func() { _ = association.Close() })
-	a.mu.Lock()
-	a.sctp, a.byLabel = association, map[string]*datachannel.DataChannel{}
-	a.mu.Unlock()
-	for i, own := range cfg.Own {
-		// The DTLS server has the odd streams (RFC 8832 section 6).
-		stream, settings := uint16(2*i+1), &datachannel.Config{Label: own.Label, LoggerFactory: quiet}
-		if own.Lossy {
-			settings.ChannelType = datachannel.ChannelTypePartialReliableRexmitUnordered
-		}
-		channel, err := datachannel.Dial(association, stream, settings)
-		if err != nil {
-			return err
-		}
-		readers.Go(func() { read(channel) })
+	if a.leaping && be.Uint16(sack[8:]) > 0 {
+		return errAhead
 	}
-	for range maxChannels {
-		channel, err := datachannel.Accept(association, &datachannel.Config{LoggerFactory: quiet})
-		if err != nil {
-			fail(err)
-			return context.Cause(ctx)
-		}
-		readers.Go(func() { read(channel) })
-	}
-	return fmt.Errorf("the client has opened %d data channels", maxChannels)
+	a.changed, a.leaping, a.answers = a.changed || a.leaping, false, a.answers+1
+	return nil
 }
 
-// read serves a channel, which replaces any earlier one of its label.
-func (a *Association) read(channel *datachannel.DataChannel, cfg Config, watch *jamWatch) error {
-	a.mu.Lock()
-	a.byLabel[channel.Label] = channel
-	a.mu.Unlock()
-	defer a.forget(channel)
-	cfg.Opened()
-	for buffer := make([]byte, min(usualMessage, cfg.MaxMessage)); ; {
-		n, err := channel.Read(buffer)
-		if errors.Is(err, io.ErrShortBuffer) && len(buffer) < cfg.MaxMessage {
-			buffer = make([]byte, cfg.MaxMessage) // The message is still there.
+func (a *Association) takeData(now time.Time, c *chunk) error {
+	r := &a.in
+	if r.has(c.Tsn) || !r.fits(c.Tsn) {
+		r.urgent = true
+		if r.seeking && r.isOldestOpen(c.Tsn) {
+			return a.change(r.skipGap)
+		}
+		return nil
+	}
+	whole := c.Flags&flagsWhole == flagsWhole && c.Protocol != protocolControl
+	if whole && a.label(c.Stream) == a.cfg.Lossy {
+		a.cfg.ReceiveLossy(c.Data)
+		c.Data = nil
+	}
+	follows := r.seeking && whole && c.Data != nil && a.cfg.Follows(c.Data)
+	return a.change(func() {
+		r.add(now, c)
+		if follows {
+			r.skipThrough(c.Tsn - 1)
+		}
+	})
+}
+
+// change changes the receiver, and deals with those of the messages that this completes which are not to wait.
+func (a *Association) change(f func()) error {
+	r := &a.in
+	before, waiting := r.received, len(r.whole)
+	f()
+	if r.received != before {
+		a.stuck = 0
+	}
+	largest := len(r.partial.GetData())
+	kept := slices.DeleteFunc(r.whole[waiting:], func(m *chunk) bool {
+		largest = max(largest, len(m.Data))
+		switch {
+		case largest > a.cfg.MaxMessage:
+		case m.Protocol == protocolControl:
+			a.takeControl(m)
+		case a.label(m.Stream) == a.cfg.Lossy:
+			a.cfg.ReceiveLossy(m.Data)
+		default:
+			return false
+		}
+		r.bytes -= cost(m)
+		return true
+	})
+	r.whole = r.whole[:waiting+len(kept)]
+	if largest > a.cfg.MaxMessage {
+		return fmt.Errorf("the client has sent a data packet of over %d bytes", a.cfg.MaxMessage)
+	}
+	return nil
+}
+
+func (a *Association) takeAnswer() {
+	a.answers++
+	if a.Doubtful() {
+		a.stuck++
+	}
+	if a.stuck >= gapProbes && len(a.in.early) > 0 {
+		a.in.skipGap()
+	}
+}
+
+// Doubtful reports a gap that the client may never fill. Only probes can settle that.
+func (a *Association) Doubtful() bool { return a.inherited && len(a.in.early) > 0 && !a.Deaf }
+
+func (a *Association) takeControl(m *chunk) {
+	const labelAt = 12
+	if len(m.Data) < labelAt || m.Data[0] != controlOpen || len(a.channels) == maxChannels {
+		return
+	}
+	if label := m.Data[labelAt:]; int(be.Uint16(m.Data[8:])) <= min(len(label), maxLabel) && a.out.bytes < window {
+		c := a.open(m.Stream, string(bytes.ToValidUTF8(label[:be.Uint16(m.Data[8:])], nil)))
+		a.queue(c, protocolControl, 0, []byte{controlAck})
+	}
+}
+
+func (a *Association) open(stream uint32, label string) *channel {
+	a.close(stream)
+	c := &channel{Stream: stream, Label: label}
+	a.channels = append(a.channels, c)
+	return c
+}
+
+func (a *Association) close(stream uint32) {
+	a.channels, a.changed = slices.DeleteFunc(a.channels, func(c *channel) bool { return c.Stream == stream }), true
+}
+
+// takeResets closes the channels whose streams the client has reset (RFC 6525 section 4.1).
+func (a *Association) takeResets(params []byte) {
+	const streamsAt, performed = 12, 1
+	for kind, request := range items(params) {
+		if kind != paramReset || len(request) < streamsAt {
 			continue
-		} else if err != nil {
-			return err
 		}
-		watch.addBusy(1)
-		cfg.Receive(channel.Label, buffer[:n])
-		watch.addBusy(-1)
+		for list := request[streamsAt:]; len(list) >= 2; list = list[2:] {
+			a.close(uint32(be.Uint16(list)))
+		}
+		a.packets.add(typeReconfig, 0, appendItem(nil, paramResetResult, words(be.Uint32(request), performed)), nil)
 	}
 }
 
-func (a *Association) forget(channel *datachannel.DataChannel) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.byLabel[channel.Label] == channel {
-		delete(a.byLabel, channel.Label)
+func (a *Association) label(stream uint32) string {
+	if i := slices.IndexFunc(a.channels, func(c *channel) bool { return c.Stream == stream }); i >= 0 {
+		return a.channels[i].Label
 	}
+	return ""
 }
 
-// Send queues a message, and reports whether a channel of that label is open.
+// Peek returns the next message that is not lossy, or nil.
+func (a *Association) Peek() []byte {
+	if len(a.in.whole) == 0 {
+		return nil
+	}
+	return a.in.whole[0].Data
+}
+
+// Pop follows a Peek that has returned a message.
+func (a *Association) Pop() { a.in.pop() }
+
+// Receiving reports that some of what has come has yet to be read, or to become whole.
+func (a *Association) Receiving() bool { return a.in.bytes > 0 }
+
+// Send queues a message for the newest channel of a label, and reports whether there is one that can take it. It keeps the message.
 func (a *Association) Send(label string, message []byte) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	channel := a.byLabel[label]
-	if channel == nil {
-		return false
+	for _, c := range slices.Backward(a.channels) {
+		if c.Label == label && !a.leaping {
+			flags := uint32(0)
+			if label == a.cfg.Lossy {
+				flags = flagUnordered
+			}
+			a.queue(c, protocolBinary, flags, message)
+			return true
+		}
 	}
-	n, err := channel.Write(message)
-	a.sent += n
-	return err == nil
+	return false
 }
 
-// Progress returns how many of the bytes that were sent the client has acknowledged, and how many it has not.
-func (a *Association) Progress() (acknowledged, pending int) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.sctp != nil {
-		pending = a.sctp.BufferedAmount()
+func (a *Association) queue(c *channel, protocol, flags uint32, message []byte) {
+	for at := 0; at < len(message); at += maxFragment {
+		end := min(at+maxFragment, len(message))
+		fragment := &chunk{Flags: flags, Stream: c.Stream, Ssn: c.NextSsn, Protocol: protocol, Data: message[at:end]}
+		if at == 0 {
+			fragment.Flags |= flagBegin
+		}
+		if end == len(message) {
+			fragment.Flags |= flagEnd
+		}
+		a.out.add(fragment, waiting)
 	}
-	return a.sent - pending, pending
+	if flags&flagUnordered == 0 {
+		c.NextSsn = (c.NextSsn + 1) & 0xffff
+	}
+}
+
+// Receipt stands for all that has been queued by some moment.
+type Receipt uint32
+
+// Receipt returns that of the present.
+func (a *Association) Receipt() Receipt { return Receipt(a.out.next() - 1) }
+
+// Delivered reports whether the client has acknowledged all that a receipt stands for.
+func (a *Association) Delivered(r Receipt) bool { return !after(uint32(r), a.out.acked) }
+
+// Pending returns about how many bytes the client has yet to acknowledge.
+func (a *Association) Pending() int { return a.out.bytes }
+
+// Established reports whether the client has completed SCTP's handshake.
+func (a *Association) Established() bool { return a.established }
+
+// Probe has the client answer, if it can.
+func (a *Association) Probe() {
+	if a.established {
+		a.packets.add(typeHeartbeat, 0, appendItem(nil, paramHeartbeat, words(a.ownTag)), nil)
+	}
+}
+
+// Answers counts the signs that the client hears the server. What it sends by itself proves only the other direction.
+func (a *Association) Answers() int { return a.answers }
+
+// Flush sends all that is due, and returns when it must be called again, or zero. Safe says that every message that has been read would
+// outlast this process. Until then a few packets go unacknowledged for a moment, so that the client would send them to a successor.
+func (a *Association) Flush(now time.Time, safe bool) (next time.Time) {
+	if a.established {
+		a.in.acknowledge(now, safe, &a.packets)
+		a.out.transmit(now, a.skipped(), &a.packets)
+	}
+	a.packets.flush()
+	return Earliest(a.in.deadline(), a.out.deadline())
+}
+
+// Earliest returns the first of two deadlines, where zero stands for none.
+func Earliest(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
 }

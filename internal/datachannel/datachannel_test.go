@@ -1,47 +1,379 @@
 package datachannel
 
 import (
-	"context"
+	"bytes"
+	"fmt"
+	"math/rand/v2"
 	"net"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"github.com/pion/datachannel"
+	pion "github.com/pion/datachannel"
+	"github.com/pion/logging"
 	"github.com/pion/sctp"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/livekitpb"
 )
 
-func TestAnAssociationThatEndsDeliversWhatHadArrived(t *testing.T) {
-	const count = 20
-	near, far := net.Pipe()
-	ctx, end := context.WithCancel(t.Context())
-	defer end()
-	served, received := make(chan int, 1), make(chan struct{}, count)
-	slowly := func(string, []byte) {
-		<-ctx.Done()
-		time.Sleep(time.Millisecond)
-		received <- struct{}{}
+const (
+	reliable, lossy = "reliable", "lossy"
+	oneWay          = 20 * time.Millisecond
+)
+
+// rig joins an Association to pion's SCTP by a slow and lossy path, in virtual time.
+type rig struct {
+	*testing.T
+	cfg    Config
+	server *Association
+	// read has the server's reliable messages, and lossies counts the others.
+	read    []string
+	lossies int
+	err     error
+	// unsafe and full play a reader whose messages have yet to commit, and one that takes none. down is a dead server.
+	unsafe, full, down bool
+
+	client          *sctp.Association
+	reliable, lossy *pion.DataChannel
+	toClient        net.Conn
+	toServer        chan []byte
+
+	mu       sync.Mutex
+	random   *rand.Rand
+	loss     float64
+	received []string
+}
+
+func play(t *testing.T, seed uint64, test func(*rig)) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		r := &rig{T: t, toClient: near, toServer: make(chan []byte, 1<<12), random: rand.New(rand.NewPCG(seed, 0))}
+		r.cfg = Config{
+			Lossy: lossy, MaxMessage: 64 << 10, ReceiveLossy: func([]byte) { r.lossies++ },
+			Follows: func(m []byte) bool { return strings.HasPrefix(string(m), fmt.Sprint(len(r.read), " ")) },
+			Write:   func(packet []byte) { r.travel(func() { _, _ = near.Write(packet) }) },
+		}
+		r.server = New(r.cfg)
+		go r.carry()
+		r.connect(far)
+		defer func() {
+			_, _ = r.client.Close(), near.Close()
+			time.Sleep(time.Second)
+		}()
+		test(r)
+	})
+}
+
+func (r *rig) travel(arrive func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.random.Float64() >= r.loss {
+		time.AfterFunc(oneWay+time.Duration(r.random.IntN(1000))*time.Microsecond, arrive)
 	}
+}
+
+func (r *rig) lose(share float64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.loss = share
+}
+
+func (r *rig) carry() {
+	for {
+		packet := make([]byte, 1500)
+		n, err := r.toClient.Read(packet)
+		if err != nil {
+			return
+		}
+		r.travel(func() { r.toServer <- packet[:n] })
+	}
+}
+
+func (r *rig) check(err error) {
+	r.Helper()
+	if err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *rig) connect(conn net.Conn) {
+	quiet, connected := &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}, make(chan error, 1)
 	go func() {
-		_ = new(Association).Serve(ctx, near, Config{MaxMessage: 100, Opened: func() {}, Receive: slowly})
-		served <- len(received)
+		var err error
+		r.client, err = sctp.ClientContext(r.Context(), sctp.WithNetConn(conn), sctp.WithLoggerFactory(quiet), sctp.WithMaxMessageSize(1<<20), sctp.WithRTOMax(3000))
+		connected <- err
 	}()
-	client, err := sctp.ClientContext(t.Context(), sctp.WithNetConn(far), sctp.WithLoggerFactory(quiet))
-	if err != nil {
-		t.Fatal(err)
+	r.run(time.Second)
+	r.check(<-connected)
+	var err error
+	r.reliable, err = pion.Dial(r.client, 0, &pion.Config{Label: reliable, LoggerFactory: quiet})
+	r.check(err)
+	r.lossy, err = pion.Dial(r.client, 2, &pion.Config{Label: lossy, ChannelType: pion.ChannelTypePartialReliableRexmitUnordered, LoggerFactory: quiet})
+	r.check(err)
+	go r.listen(r.reliable, true)
+	go r.listen(r.lossy, false)
+	r.run(time.Second)
+}
+
+func (r *rig) listen(channel *pion.DataChannel, keep bool) {
+	for buffer := make([]byte, 1<<17); ; {
+		n, err := channel.Read(buffer)
+		if err != nil {
+			return
+		}
+		r.mu.Lock()
+		if keep {
+			r.received = append(r.received, string(buffer[:n]))
+		}
+		r.mu.Unlock()
 	}
-	defer client.Close()
-	channel, err := datachannel.Dial(client, 0, &datachannel.Config{LoggerFactory: quiet})
-	for i := 0; i < count && err == nil; i++ {
-		_, err = channel.Write([]byte("last words"))
+}
+
+func (r *rig) got() []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.received)
+}
+
+// run serves the client for a while, and probes it as a call does.
+func (r *rig) run(length time.Duration) {
+	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
+		for len(r.toServer) > 0 {
+			if packet := <-r.toServer; !r.down && r.err == nil {
+				r.err = r.server.Receive(time.Now(), packet)
+				r.serve()
+			}
+		}
+		if r.server.Doubtful() && time.Now().Nanosecond() == 0 {
+			r.server.Probe()
+		}
+		r.serve()
 	}
-	if err != nil {
-		t.Fatal(err)
+}
+
+func (r *rig) serve() {
+	if r.down {
+		return
 	}
-	for channel.BufferedAmount() > 0 {
-		time.Sleep(time.Millisecond)
+	for m := r.server.Peek(); m != nil && !r.full; m = r.server.Peek() {
+		r.read = append(r.read, string(m))
+		r.server.Pop()
 	}
-	end()
-	if got := <-served; got != count {
-		t.Errorf("%d of %d messages had been received when it returned", got, count)
+	r.server.Flush(time.Now(), !r.unsafe)
+}
+
+// succeed goes on in another Association, by way of the state's encoding.
+func (r *rig) succeed(state *livekitpb.Association) {
+	encoded, err := proto.Marshal(state)
+	r.check(err)
+	state = new(livekitpb.Association)
+	r.check(proto.Unmarshal(encoded, state))
+	r.server, r.down = Restore(r.cfg, state), false
+}
+
+func numbered(n, size int) string { return fmt.Sprint(n, " ", strings.Repeat(fmt.Sprint(n%10), size)) }
+
+func (r *rig) write(channel *pion.DataChannel, text string) {
+	_, err := channel.Write([]byte(text))
+	r.check(err)
+}
+
+func (r *rig) expect(who string, got, want []string) {
+	r.Helper()
+	r.check(r.err)
+	if !slices.Equal(got, want) {
+		r.Fatalf("%s has %d messages, and not the %d that were sent. The last are %.10q", who, len(got), len(want), got[max(len(got)-5, 0):])
 	}
+}
+
+func TestMessagesArriveOnceAndInOrderThroughLossAndHandovers(t *testing.T) {
+	for seed := range uint64(12) {
+		play(t, seed, func(r *rig) {
+			r.lose(float64(seed%4) * 0.03)
+			choices := rand.New(rand.NewPCG(seed, 1))
+			var sent []string
+			for n := range 150 {
+				text := numbered(n, []int{5, 300, 3000, 40_000}[choices.IntN(4)])
+				sent = append(sent, text)
+				r.write(r.reliable, text)
+				r.write(r.lossy, "cursor")
+				r.server.Send(reliable, []byte(text))
+				r.server.Send(lossy, []byte("cursor"))
+				r.full, r.unsafe = choices.IntN(3) == 0, choices.IntN(2) == 0
+				r.run(time.Duration(choices.IntN(200)) * time.Millisecond)
+				if n%7 == 0 {
+					r.succeed(r.server.Export())
+				}
+			}
+			r.full = false
+			r.run(2 * time.Minute)
+			r.expect("the server", r.read, sent)
+			r.expect("the client", r.got(), sent)
+			if r.server.Pending() != 0 || r.server.Receiving() || r.lossies < 50 {
+				r.Errorf("%d bytes are pending, %d are unread, and %d lossy messages came", r.server.Pending(), r.server.in.bytes, r.lossies)
+			}
+		})
+	}
+}
+
+func TestAfterACrashTheClientRepeatsAllThatWasNotSafe(t *testing.T) {
+	for _, size := range []int{5, 5000} {
+		play(t, 1, func(r *rig) {
+			var hers, ours []string
+			send := func() {
+				hers = append(hers, numbered(len(hers), size))
+				r.write(r.reliable, hers[len(hers)-1])
+				r.write(r.lossy, "cursor")
+			}
+			for crash := range 6 {
+				summary := r.server.Summary()
+				for range 10 * crash { // The summary grows old.
+					send()
+					ours = append(ours, numbered(len(ours), size))
+					r.server.Send(reliable, []byte(ours[len(ours)-1]))
+					r.run(300 * time.Millisecond)
+				}
+				r.run(time.Second)
+				if size < maxFragment { // It has been read, and has not committed.
+					r.unsafe = true
+					send()
+					r.run(3 * oneWay)
+					r.read, r.unsafe = r.read[:len(r.read)-1], false
+				}
+				r.down = true
+				send()
+				r.run(500 * time.Millisecond)
+				r.succeed(summary)
+				send()
+				r.run(15 * time.Second)
+				r.expect("the server", r.read, hers)
+				r.expect("the client", r.got(), ours)
+			}
+		})
+	}
+}
+
+func TestAGapThatACrashedServerHadAcknowledgedIsGivenUp(t *testing.T) {
+	play(t, 1, func(r *rig) {
+		summary := r.server.Summary()
+		r.lose(1)
+		r.write(r.reliable, "0 is lost on the way")
+		r.run(time.Millisecond)
+		r.lose(0)
+		r.write(r.reliable, "1 is acknowledged beyond the gap")
+		r.run(3 * oneWay)
+		r.succeed(summary)
+		r.write(r.reliable, "2")
+		r.run(15 * time.Second)
+		r.expect("the server", r.read, []string{"0 is lost on the way", "2"})
+	})
+}
+
+func TestASecondSuccessorFromOneSummaryFailsAndLosesNothingUnnoticed(t *testing.T) {
+	play(t, 1, func(r *rig) {
+		summary := r.server.Summary()
+		r.succeed(summary)
+		r.run(time.Second)
+		r.server.Send(reliable, []byte("first"))
+		r.run(time.Second)
+		r.succeed(summary)
+		r.run(time.Second)
+		if r.err == nil || r.server.Send(reliable, []byte("second")) {
+			r.Error("it sends under numbers that the client has had")
+		}
+	})
+}
+
+func TestAReaderThatStopsStopsTheClient(t *testing.T) {
+	play(t, 1, func(r *rig) {
+		r.full = true
+		var sent []string
+		for n := range 100 {
+			sent = append(sent, numbered(n, 15_000))
+			r.write(r.reliable, sent[n])
+		}
+		r.run(time.Minute)
+		if held := r.server.in.bytes; held > 2*window+mtu {
+			r.Errorf("the server holds %d bytes", held)
+		}
+		r.full = false
+		r.run(10 * time.Second)
+		r.expect("the server", r.read, sent)
+	})
+}
+
+func TestAMessageOverTheLimitEndsTheAssociation(t *testing.T) {
+	for _, size := range []int{64<<10 + 1, 1 << 20} {
+		play(t, 1, func(r *rig) {
+			r.write(r.reliable, strings.Repeat("x", size))
+			r.run(5 * time.Second)
+			if r.err == nil || r.read != nil {
+				r.Errorf("%d messages were read, and the error is %v", len(r.read), r.err)
+			}
+		})
+	}
+}
+
+func TestTheClientAnswersAProbe(t *testing.T) {
+	play(t, 1, func(r *rig) {
+		before := r.server.Answers()
+		r.server.Probe()
+		r.run(time.Second)
+		if r.server.Answers() != before+1 {
+			r.Error("no answer has come")
+		}
+	})
+}
+
+func TestTwoSuccessorsFromOneStateShareNoNonce(t *testing.T) {
+	key := bytes.Repeat([]byte{7}, keySize+saltSize)
+	open := func() *Records {
+		r, err := NewRecords(&livekitpb.Records{WriteKey: key, ReadKey: key, Next: 64})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return r
+	}
+	first, second, client, nonces := open(), open(), open(), map[string]bool{}
+	for range 1000 {
+		for i, r := range []*Records{first, second} {
+			record := r.Seal([]byte("data"))
+			nonces[string(record[recordHeader:][:explicitSize])] = true
+			if data, _ := client.Open(record); len(data) != 1-i {
+				t.Fatalf("the client takes %d records from successor %d", len(data), i)
+			}
+		}
+	}
+	if len(nonces) != 2000 {
+		t.Errorf("2,000 records have %d nonces", len(nonces))
+	}
+}
+
+// The input is cut into packets at each 0xff.
+func FuzzReceive(f *testing.F) {
+	f.Add(appendItem(nil, typeData<<8|flagsWhole, words(1, 0, protocolControl, controlOpen<<24, 0, 1<<16), []byte("x")), true)
+	f.Add(slices.Concat(appendItem(nil, typeSack<<8, words(9, 100, 1<<16, 2<<16|3)), []byte{0xff}, appendItem(nil, typeForward<<8, words(5))), false)
+	f.Add(appendItem(nil, typeReconfig<<8, appendItem(nil, paramReset, words(1, 2, 3, 0))), true)
+	f.Fuzz(func(t *testing.T, input []byte, exact bool) {
+		cfg := Config{Lossy: lossy, MaxMessage: 100, Write: func([]byte) {}, ReceiveLossy: func([]byte) {}, Follows: func(m []byte) bool { return m[0] == 1 }}
+		a := Restore(cfg, &livekitpb.Association{OwnTag: 1, PeerTag: 2, NextTsn: 10, Exact: exact, Channels: []*channel{{Label: reliable}, {Stream: 2, Label: lossy}}})
+		now := time.Now()
+		for chunks := range bytes.SplitSeq(input, []byte{0xff}) {
+			now = now.Add(100 * time.Millisecond)
+			a.Send(reliable, []byte("x"))
+			if a.Receive(now, append(words(0, 1, 0), chunks...)) != nil {
+				return
+			}
+			a.Flush(now, true)
+			bytes := a.in.bytes
+			a = Restore(cfg, a.Export())
+			if a.in.bytes != bytes {
+				t.Fatalf("%d bytes were counted, and %d are held", bytes, a.in.bytes)
+			}
+		}
+	})
 }

@@ -41,6 +41,10 @@ func decode(encoded []byte, m *signalpb.ClientMessage) error {
 	if request := m.GetRequest(); request.GetNewChange() != nil {
 		request.Change, request.NewChange = request.NewChange, nil
 	}
+	// Only a gateway's own calls may say these.
+	if message := m.GetRequest().GetChange().GetMessage(); message != nil {
+		message.Sequence, message.SpeaksFor = 0, ""
+	}
 	return err
 }
 

@@ -123,7 +123,7 @@ func run(ctx context.Context, cfg Config, open func(context.Context, net.Listene
 		return err
 	}
 
-	if g.livekit, err = rtc.NewServer(rtc.Config{Keys: g.tokenKeys, Opener: g.opener, Version: g.version, Isolated: g.health.isolated.Load, Hold: g.hold}); err != nil {
+	if g.livekit, err = rtc.NewServer(rtc.Config{Keys: g.tokenKeys, Opener: g.opener, Sealer: g.credentials, Version: g.version, Isolated: g.health.isolated.Load, Hold: g.hold}); err != nil {
 		return err
 	}
 	mux := http.NewServeMux()

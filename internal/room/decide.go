@@ -282,30 +282,6 @@ func (d decision) attributes(change *signalpb.Attributes) *signalpb.Error {
 	return nil
 }
 
-func (d decision) message(message *signalpb.AppMessage) *signalpb.Error {
-	if refusal := needs(MaySend(d.grants), "message"); refusal != nil {
-		return refusal
-	}
-	limit := MaxMessage
-	if Tethered(d.actor) {
-		limit = MaxChannelMessage
-	}
-	if size := len(message.GetTopic()) + len(message.GetData()); size > limit {
-		return refuse(signalpb.Error_CODE_LIMIT, "%v", tooLong("the message", size, limit))
-	}
-	if to := message.GetTo(); to != 0 && !d.reaches(to) {
-		return refuse(signalpb.Error_CODE_NOT_FOUND, "there is no participant %d", to)
-	}
-	if who := d.actor.GetParticipant(); message.GetTo() == 0 && d.Policy().GetMessageWebhooks() {
-		if err := CheckWebhookTopic(message.GetTopic()); err != nil {
-			return refuse(signalpb.Error_CODE_LIMIT, "%v", err)
-		}
-		d.entry.Sender = &signalpb.Participant{Id: who.GetId(), Identity: who.GetIdentity(), Name: who.GetName()}
-	}
-	d.entry.Event.Kind = &signalpb.Event_Message{Message: message}
-	return nil
-}
-
 // CheckWebhookTopic says why a message with this topic cannot be a webhook, if it cannot.
 func CheckWebhookTopic(topic string) error {
 	if size := len(protojson.MarshalOptions{}.Format(&signalpb.AppMessage{Topic: topic})); size > maxWebhookTopic {

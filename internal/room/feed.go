@@ -41,13 +41,15 @@ func moved(position uint64, claim *logpb.Claim) *signalpb.Event {
 	return &signalpb.Event{Position: position, Kind: &signalpb.Event_Moved{Moved: to}}
 }
 
-// Audience is whom an event is for: everybody, or else its actor and at most one
-// more participant. A [Reader] says what follows from that.
+// Audience is whom an event is for: everybody, or else its actor and some
+// more participants. A [Reader] says what follows from that.
 type Audience struct {
 	Everybody bool
 	// Message narrows everybody to those who may read the room's messages.
 	Message      bool
 	Actor, Other uint32
+	// Also has the further recipients of a message, in order.
+	Also []uint32
 }
 
 // AudienceOf returns an event's audience.
@@ -70,7 +72,7 @@ func AudienceOf(event *signalpb.Event) Audience {
 			a.Everybody, a.Other = false, kind.Left.Participant
 		}
 	case *signalpb.Event_Message:
-		a.Everybody, a.Other = kind.Message.To == 0, kind.Message.To
+		a.Everybody, a.Other, a.Also = kind.Message.To == 0, kind.Message.To, kind.Message.AlsoTo
 		a.Message = true
 	}
 	return a

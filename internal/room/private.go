@@ -11,7 +11,7 @@ import (
 
 // RecipientOf returns what is left of a message without its contents.
 func RecipientOf(message *signalpb.AppMessage) *signalpb.Event_Message {
-	return &signalpb.Event_Message{Message: &signalpb.AppMessage{To: message.To}}
+	return &signalpb.Event_Message{Message: &signalpb.AppMessage{To: message.To, AlsoTo: message.AlsoTo}}
 }
 
 // Public returns the part of a log that the admin API may show: the newest

@@ -44,7 +44,7 @@ func (r *Reader) Sees(event Audience, position uint64) bool {
 	switch {
 	case position <= r.JoinedAt: //mutant:feed-start
 		return false
-	case r.ID == event.Actor, r.ID == event.Other, r.Grants.GetFullFeed():
+	case r.ID == event.Actor, r.ID == event.Other, slices.Contains(event.Also, r.ID), r.Grants.GetFullFeed():
 		return true
 	}
 	return event.Everybody && (!event.Message || r.mayReadAt(position))

@@ -141,6 +141,14 @@ func (o *Offer) Follow(last *Offer) error {
 	return nil
 }
 
+// Resumed stands for the last offer of a session that another process has served, for [Offer.Follow].
+func Resumed(transport *signalpb.Transport, ufrag string, earlier uint64) *Offer {
+	return &Offer{Ufrag: ufrag, transport: transport, earlier: earlier}
+}
+
+// Earlier counts the session's descriptions before this one.
+func (o *Offer) Earlier() uint64 { return o.earlier }
+
 // Transport returns the client's certificate, its DTLS role, and its numbering of
 // what the sections accepted so far use. The caller adds the slots.
 func (o *Offer) Transport() *signalpb.Transport { return o.transport }

@@ -45,6 +45,8 @@ type deskSession struct {
 	position uint64
 	lossy    []*signalpb.LossyMessage
 	refusals []*signalpb.Refusal
+	// ofCalls has the messages that move a call between gateways.
+	ofCalls []*signalpb.ServerMessage
 	// guestLists has the length of each list, and held counts the times that a guest was told to wait.
 	guestLists []int
 	held       int
@@ -135,6 +137,8 @@ func (s *deskSession) handle(m *clusterpb.FromWorker) {
 		s.held++
 	case message.GetLossy() != nil:
 		s.lossy = append(s.lossy, message.GetLossy())
+	case message.GetHandover() != nil, message.GetRecalled() != nil:
+		s.ofCalls = append(s.ofCalls, message)
 	case message.GetClosed() != nil:
 		s.closed, s.moved = message.GetClosed(), m.GetPass()
 	case m.GetDelivery() != nil:

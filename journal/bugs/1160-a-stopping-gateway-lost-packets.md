@@ -18,9 +18,8 @@ We also first took 10 ms of silence for an empty channel, which on a real networ
 
 ## A gateway that crashes, freezes or is cut off
 
-That loss stays. These SDKs empty their send buffers when they join again, and tell no gateway how far they have received. So only moving the SCTP association could save those packets, and [nothing can move it](../livekit.md#not-built).
+These SDKs empty their send buffers when they join again, so only moving the SCTP association could save those packets. [That came later](../moving-calls.md).
 The Go SDK's 35 s are a wait that [no server can make short](../frozen-processes.md): it reacts only to a closed WebSocket, or to 15 s without ICE.
-`TestAGatewayThatCrashesLosesNoPacket` is marked as expected to fail.
 
 ## The failures on crowded cores
 

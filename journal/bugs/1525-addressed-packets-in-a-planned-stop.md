@@ -1,4 +1,4 @@
-# 1525. Addressed packets were lost when a gateway stopped (partly open)
+# 1525. Addressed packets were lost when a gateway stopped
 
 **Found by** a model that tried to break the fix of [bug 1160](1160-a-stopping-gateway-lost-packets.md).
 
@@ -8,7 +8,7 @@
 
 **Fix.** It is sent again to her new stay, at no cost.
 
-**Test.** `TestAnAddressedPacketFollowsItsRecipientThroughARejoin`.
+**Test.** `TestNoPacketOvertakesOneThatFollowsItsRecipient`. From version 6 a stop is [no longer a rejoin](../moving-calls.md).
 
 ## A sender that never pauses
 

@@ -1,11 +1,13 @@
-# 1920. A leaver's packet passes for the app server's (open)
+# 1920. A leaver's packet passed for the app server's
 
 **Found by** a model that tested LiveKit's clients, in three runs of three.
 
-**Shows as** a data packet with no participant, which is how `SendData` arrives. Its receiver's gateway was stopped, and its sender sent it and left while he joined again.
+**Showed as** a data packet with no participant, which is how `SendData` arrives. Its receiver's gateway was stopped, and its sender sent it and left while he joined again.
 
-**Cause.** The new gateway hands him the packets that he has missed, with the present roster. livekit-client looks each sender up there. That comes from reading.
+**Cause.** livekit-client looks each sender up in its roster. The roster comes by the WebSocket and packets by the data channel, and nothing kept the two in step.
+So the same could happen with no fault, when a leaver's last packet was lost and sent again, or when a newcomer wrote while the receiver had no socket.
 
-**Not tried.** The gateway could announce her before her packets, and her departure once they are acknowledged. Signalling and data take different paths, so that needs tests with each client.
+**Fix.** The news of a departure waits until the leaver's packets are acknowledged, for 10 s at most. A packet waits for a socket on which to announce its sender.
+A sender who left before the gateway had the call is announced 300 ms ahead of her packets.
 
-**Test.** `TestAMissedPacketComesFromSomebodyWhomTheClientKnows` is expected to fail.
+**Tests.** `deliveries_test.go` in `livekit/rtc`.

@@ -1,4 +1,4 @@
-# 2041. A drain with no relay lost a LiveKit client's packets (open)
+# 2041. A drain with no relay lost a LiveKit client's packets
 
 **Found by** a model that tested the fix of bug 1621. It lost 28 reliable packets once.
 
@@ -7,4 +7,4 @@
 **Cause.** With no relay, each handoff has the client resume. The script's balancer sent that resume to the other gateway, which does not have her DTLS connection, so she joined again. The client repeats nothing after a new join.
 With a balancer that keeps her on one gateway, as the manual asks, four drains and two kills lost none.
 
-**No fix was tried.** It would take gateways that pass a resume on to each other. `TestAGatewayThatCrashesLosesNoPacket` is expected to fail, and shows the same loss at a new join, with another trigger. This trigger has no test of its own.
+**Fix.** That of [bug 2213](2213-a-resume-worked-at-one-gateway.md).

@@ -24,8 +24,7 @@ const crashBound, drainBound = 2 * time.Second, 200 * time.Millisecond
 
 var (
 	relayed = cluster.Config{Gateways: 2, Workers: 2, Relays: 2}
-	// A resume must reach the gateway that has the call.
-	direct = cluster.Config{Gateways: 1, Workers: 2}
+	direct  = cluster.Config{Gateways: 2, Workers: 2}
 
 	kill, pause, drain = (*cluster.Process).Kill, (*cluster.Process).Pause, (*cluster.Process).Drain
 )
@@ -193,29 +192,38 @@ func TestACallSurvivesItsWorkers(t *testing.T) {
 	})
 }
 
-func TestAClientComesBackFromTheLossOfAGatewayOrARelay(t *testing.T) {
+func TestACallSurvivesItsGatewaysAndRelays(t *testing.T) {
 	each(t, defaults, func(t *testing.T, kind sdk) {
 		s := newStudio(t, relayed)
-		ada := s.invite(kind, "ada")
+		ada := s.inviteByProxy(kind, "ada")
 		counted := s.count(ada)
 		for _, relay := range s.cluster.Processes(cluster.Relay) {
 			s.check(relay.Kill())
 			s.flows(ada)
 			s.revive(relay)
 		}
-		counted()
-		s.stayed(ada)
-
 		ada.sees(ada.do("attribute", "glad"), 1, "attribute ada glad")
-		for _, fault := range []func(*cluster.Process) error{kill, drain} {
+		lose := func(fault func(*cluster.Process) error) {
 			gateway, from := s.serving(cluster.Gateway), time.Now()
 			s.check(fault(gateway))
 			ada.sees(from, 1, "reconnected")
-			s.host.sees(from, 2, "layers ada")
 			s.flows(ada)
-			s.exchanges(ada)
 			s.revive(gateway)
 			time.Sleep(cluster.CheckEvery) // For the balancer to notice.
+		}
+		lose(drain)
+		if kind == golang { // After a crash it cannot say which packets it has had.
+			counted()
+			counted = func() {}
+		}
+		lose(kill)
+		counted()
+		s.exchanges(ada)
+		s.invite(golang, "bob")
+		ada.receives("bob")
+		s.stayed(ada)
+		if ada.all("unsubscribed") != nil || s.host.all("unpublished") != nil {
+			t.Error("a track has not lasted")
 		}
 		if who, _ := s.host.find("ada", camera); who.GetAttributes()["mood"] != "glad" {
 			t.Errorf("she has come back without her attribute: %v", who)
@@ -254,14 +262,13 @@ func TestWithoutARelayAClientResumes(t *testing.T) {
 			}
 			ada.sees(from, 1, "reconnected")
 		}
-		counted()
-		s.stayed(ada)
-
-		// rtc-node takes 3 s over a resume, and joins again if it is asked for another meanwhile.
+		// rtc-node takes 3 s over a resume, and would join again if it were asked for another meanwhile.
 		s.rest()
 		s.suffer(ada, kill)
 		s.suffer(ada, drain)
 		s.flows(ada)
+		counted()
+		s.stayed(ada)
 	})
 }
 

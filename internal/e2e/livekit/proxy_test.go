@@ -3,6 +3,7 @@
 package livekit
 
 import (
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,23 +15,34 @@ import (
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 )
 
-// TestMeasureAFrozenGatewayBehindHAProxy uses the configuration that is shipped, without its TLS.
+// inviteByProxy is invite through HAProxy with the configuration that is shipped, without its TLS. Unlike
+// the cluster's own balancer, that tries another gateway if one is gone. The native SDKs try a resume only once.
+func (s *studio) inviteByProxy(kind sdk, identity string) *guest {
+	s.Helper()
+	address, config := clustertest.FreeAddress(s.TB).String(), filepath.Join(s.TempDir(), "haproxy.cfg")
+	shipped, err := os.ReadFile("../../../deploy/proxies/haproxy.cfg")
+	s.check(err)
+	s.check(os.WriteFile(config, []byte(strings.NewReplacer(
+		"10.0.2.1:7880", s.cluster.Process("g1").Listen.String(), "10.0.2.2:7880", s.cluster.Process("g2").Listen.String(),
+		":443 ssl crt /etc/lantern/tls/tls.pem", address,
+	).Replace(string(shipped))), 0o600))
+	proxy := exec.CommandContext(s.Context(), "/usr/sbin/haproxy", "-db", "-f", config)
+	s.check(proxy.Start())
+	s.Cleanup(func() { _ = proxy.Wait() })
+	s.await("the proxy", func() bool {
+		conn, err := net.Dial("tcp", address)
+		return err == nil && conn.Close() == nil
+	})
+	g := s.start(kind, "ws://"+address, s.token(s.key(), identity), identity)
+	g.sees(time.Time{}, 1, "joined")
+	s.flows(g)
+	return g
+}
+
 func TestMeasureAFrozenGatewayBehindHAProxy(t *testing.T) {
 	measuring(t)
 	each(t, defaults, func(t *testing.T, kind sdk) {
-		s, address, config := newStudio(t, relayed), clustertest.FreeAddress(t).String(), filepath.Join(t.TempDir(), "haproxy.cfg")
-		shipped, err := os.ReadFile("../../../deploy/proxies/haproxy.cfg")
-		s.check(err)
-		s.check(os.WriteFile(config, []byte(strings.NewReplacer(
-			"10.0.2.1:7880", s.cluster.Process("g1").Listen.String(), "10.0.2.2:7880", s.cluster.Process("g2").Listen.String(),
-			":443 ssl crt /etc/lantern/tls/tls.pem", address,
-		).Replace(string(shipped))), 0o600))
-		proxy := exec.CommandContext(t.Context(), "/usr/sbin/haproxy", "-db", "-f", config)
-		s.check(proxy.Start())
-		t.Cleanup(func() { _ = proxy.Wait() })
-		time.Sleep(time.Second)
-		ada := s.start(kind, "ws://"+address, s.token(s.key(), "ada"), "ada")
-		s.flows(ada)
-		s.measure(ada, cluster.Gateway, pause)
+		s := newStudio(t, relayed)
+		s.measure(s.inviteByProxy(kind, "ada"), cluster.Gateway, pause)
 	})
 }

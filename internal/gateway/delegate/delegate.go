@@ -58,6 +58,9 @@ type Delegate struct {
 	attachment uint32
 	counter    uint64
 	guest      bool
+	// position is how far the feed has come, and ticket is the newest Attached's.
+	position uint64
+	ticket   []byte
 }
 
 const (
@@ -83,7 +86,7 @@ func Join(ctx context.Context, open Opener, join *signalpb.Join) (*Delegate, err
 // Resume takes over from an earlier Delegate, which may have been on another gateway.
 func Resume(ctx context.Context, open Opener, resume *signalpb.Resume) (*Delegate, error) {
 	// Counters must rise, and nothing remembers those of earlier delegates.
-	d := &Delegate{resume: resume, counter: uint64(time.Now().UnixMilli())}
+	d := &Delegate{resume: resume, position: resume.GetPosition(), counter: uint64(time.Now().UnixMilli())}
 	return d, d.attach(ctx, open, &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Resume{Resume: resume}})
 }
 
@@ -173,12 +176,14 @@ func (d *Delegate) Poll() (*signalpb.ServerMessage, error) {
 		a, r := kind.Attached, d.resume
 		d.first, d.attachment, d.route, d.epoch = cmp.Or(d.first, a), a.GetAttachment(), a.GetRoute(), m.GetEpoch()
 		r.Room, r.Participant, r.Life, r.Store = a.GetRoom(), a.GetParticipant(), a.GetLife(), a.GetStore()
+		d.position, d.ticket = max(d.position, a.GetRoster().GetPosition()), a.GetTicket()
 		d.repeatRequests()
 	case *signalpb.ServerMessage_Route:
 		d.route = kind.Route
 	case *signalpb.ServerMessage_Refusal:
 		d.takeRefusal(kind.Refusal)
 	case *signalpb.ServerMessage_Feed:
+		d.position = max(d.position, kind.Feed.GetLast())
 		d.takeAnswers(kind.Feed)
 	case *signalpb.ServerMessage_WaitingRoom:
 		d.guest = true
@@ -212,9 +217,12 @@ func (d *Delegate) ExpectRestart() {
 // Send sends a message that has no answer, and may be dropped in a handoff. Any goroutine may call it.
 func (d *Delegate) Send(m *signalpb.ClientMessage) { d.session.Send(m) }
 
-// Pace waits until the participant's limits allow a message from her own client, or ctx ends. Any goroutine may call it.
+// Charge counts a message from the participant's own client against her limits, or returns how long that must wait. Any goroutine may call it.
+func (d *Delegate) Charge(size int) (pause time.Duration) { return d.session.Charge(size) }
+
+// Pace waits until Charge succeeds, or ctx ends.
 func (d *Delegate) Pace(ctx context.Context, size int) {
-	for pause := d.session.Charge(size); pause > 0; pause = d.session.Charge(size) {
+	for pause := d.Charge(size); pause > 0; pause = d.Charge(size) {
 		select {
 		case <-time.After(pause):
 		case <-ctx.Done():

@@ -40,6 +40,8 @@ type Claims struct {
 	SHA256 string `json:"sha256,omitempty"`
 	// Stay is in the tokens that a gateway gives its clients for coming back.
 	Stay Stay `json:"lantern_stay,omitzero"`
+	// Call goes with it. It is sealed, and lets any gateway take the call over.
+	Call []byte `json:"lantern_call,omitempty"`
 	// Pass takes its place for a client that has been moved.
 	Pass []byte `json:"lantern_pass,omitempty"`
 }

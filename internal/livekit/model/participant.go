@@ -43,6 +43,12 @@ func (c Client) String() string {
 	return string(text)
 }
 
+// ClientOf returns the zero Client for somebody on another protocol.
+func ClientOf(p *signalpb.Participant) (client Client) {
+	_ = json.Unmarshal([]byte(p.GetAttributes()[ClientKey]), &client)
+	return client
+}
+
 // Attributes returns the change of attributes that sets a name, metadata and an app's own attributes.
 // An empty name or metadata is left as it is.
 func Attributes(name, metadata string, own map[string]string) (map[string]string, error) {
@@ -79,8 +85,7 @@ func IsMachinery(identity string) bool { return IsReceiver(identity) || recordin
 // Participant describes somebody who is in the room, with those of the tracks that are hers.
 func (m Meeting) Participant(p *signalpb.Participant, tracks []*signalpb.Track) *livekitpb.ParticipantInfo {
 	attributes := p.GetAttributes()
-	var client Client
-	_ = json.Unmarshal([]byte(attributes[ClientKey]), &client) // Other clients have none.
+	client := ClientOf(p)
 	info := &livekitpb.ParticipantInfo{
 		Sid: m.ParticipantSID(p.GetId()), Identity: p.GetIdentity(), State: livekitpb.ParticipantInfo_ACTIVE,
 		Name: cmp.Or(attributes[NameKey], p.GetName()), Metadata: attributes[MetadataKey], Attributes: maps.Clone(attributes),

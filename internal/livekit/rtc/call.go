@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/actor"
+	"github.com/lanternwork/lantern/internal/datachannel"
 	"github.com/lanternwork/lantern/internal/gateway/delegate"
 	"github.com/lanternwork/lantern/internal/livekit/model"
 	"github.com/lanternwork/lantern/internal/room/roster"
@@ -25,6 +27,8 @@ const (
 	signalDiscount = 16
 	// lastPacketsWait is how far a leave may overtake data packets, which come by way of the worker. Most clients close their channels sooner.
 	lastPacketsWait = 250 * time.Millisecond
+	// settleTime is a little longer than the Rust SDK takes over a resume.
+	settleTime = 3300 * time.Millisecond
 	// turnLength is how many of the room's messages are taken before the client gets a turn.
 	turnLength = 256
 )
@@ -47,35 +51,41 @@ type call struct {
 	subscriptions *subscriptions
 	negotiator    *negotiator
 	messages      *messages
+	deliveries    *deliveries
 	eviction      eviction
-	// missed has the messages from before the roster.
-	missed []*signalpb.Event
-	// absent counts the ticks without a socket, and astray those for which the client has stayed with an earlier owner.
-	absent, astray int
+	handover      handover
+	// absent counts the ticks without a sign of the client, and mute those for which it has said nothing on its socket.
+	absent, mute int
+	// astray counts the ticks for which it should have resumed, and settled is when it can do so again.
+	astray  int
+	settled time.Time
+	// listening says that packets are still awaited from a client that has left.
+	listening bool
 }
 
-func newCall(server *Server, h *hello, main, receiver *delegate.Delegate) *call {
+// newCall starts from what the room has of the stay.
+func newCall(server *Server, h *hello, main, receiver *delegate.Delegate, has *signalpb.Recalled) *call {
 	first := main.First()
 	s := &stay{
 		mail: actor.NewMailbox[func()](), server: server, hello: h, session: main,
-		meeting: model.Meeting{Name: first.GetRoom(), Life: first.GetRoster().GetLife()}, roster: roster.New(first.GetRoster()),
+		meeting: model.Meeting{Name: first.GetRoom(), Life: has.GetRoster().GetLife()}, roster: roster.New(has.GetRoster()),
 	}
-	s.self = cmp.Or(s.roster.Participant(first.GetParticipant()), first.GetHiddenSelf())
-	c := &call{stay: s, up: &connection{stay: s, session: main, changes: s.newQueue(main)}}
-	c.eviction.position, c.missed = first.GetRoster().GetPosition(), first.GetMissed()
+	s.self = cmp.Or(s.roster.Participant(first.GetParticipant()), has.GetSelf())
+	c := &call{stay: s, messages: &messages{stay: s, outbox: &outbox{stay: s}}}
 	s.ctx, c.cancel = context.WithCancel(context.Background())
-	s.listening, s.stopListening = context.WithCancel(s.ctx)
+	c.up = s.newConnection(main, c.messages, false)
 	c.down = c.up
 	if receiver != main {
-		c.down = &connection{stay: s, session: receiver, changes: s.newQueue(receiver), opensChannels: true}
+		c.down = s.newConnection(receiver, c.messages, true)
 	}
+	c.messages.from = c.connections()
 	c.profile = &profile{stay: s, changes: s.newQueue(main)}
 	c.publications = &publications{stay: s, changes: c.up.changes}
 	c.subscriptions = newSubscriptions(s, receiver)
-	c.news = newNews(s, c.publications)
+	c.news = newNews(s, c.publications, has.GetRoster().GetPosition())
+	c.deliveries = &deliveries{stay: s, to: c.down, news: c.news, floor: has.GetRoster().GetPosition()}
+	c.news.deliveries, c.news.summary, s.save = c.deliveries, c.sealedSummary, c.news.renewToken
 	c.negotiator = &negotiator{stay: s, up: c.up, down: c.down, publications: c.publications, subscriptions: c.subscriptions}
-	c.messages = &messages{stay: s, channels: &c.down.channels, outbox: s.newOutbox()}
-	c.up.messages, c.down.messages = c.messages, c.messages
 	return c
 }
 
@@ -86,19 +96,24 @@ func (c *call) connections() []*connection {
 	return []*connection{c.up, c.down}
 }
 
-func (c *call) run(sock *socket) {
+// run calls begin, and then serves the call until it ends.
+func (c *call) run(begin func()) {
 	defer c.finish()
-	if sock == nil {
-		c.end(stop(livekitpb.DisconnectReason_CLIENT_INITIATED, "the client did not wait for its join"))
-		return
+	begin()
+	if c.socket != nil {
+		go c.listen(c.socket)
 	}
-	c.welcome(sock)
-	ticks := time.NewTicker(tick)
+	ticks, alarm := time.NewTicker(tick), time.NewTimer(tick)
 	defer ticks.Stop()
-	for c.catchUp(); c.ending == nil; c.catchUp() {
+	for next := c.catchUp(); c.ending == nil; next = c.catchUp() {
+		alarm.Stop()
+		if !next.IsZero() {
+			alarm.Reset(time.Until(next))
+		}
 		select {
 		case <-c.up.session.Ready():
 		case <-c.down.session.Ready():
+		case <-alarm.C:
 		case <-c.mail.Filled:
 			for _, f := range c.mail.Take() {
 				f()
@@ -120,26 +135,38 @@ func (c *call) finish() {
 		level = slog.LevelInfo
 	}
 	slog.Log(c.ctx, level, "call ended", "protocol", "livekit", "room", c.meeting.Name, "identity", c.self.GetIdentity(), "why", c.ending.why)
-	c.send(c.ending.message())
+	if !c.ending.moved {
+		c.send(c.ending.message())
+	}
 	c.socket.close()
 	c.cancel()
+	calls.Dec()
+	c.handover.linger(c.session)
 	for _, conn := range c.connections() {
-		conn.close(c.eviction.told && conn == c.up) // Her stay collects messages until her next one replaces it.
+		conn.close(c.ending.moved || c.eviction.told && conn == c.up) // An evicted stay collects messages until her next one replaces it.
 	}
 	if c.socket != nil {
 		<-c.socket.flushed
 	}
 }
 
-// catchUp takes what the room has sent, and brings the client and the room into line with all that has changed.
-func (c *call) catchUp() {
+// catchUp takes what the room has sent, and brings the client and the room into line with all that has changed. It returns when it is next due, or zero.
+func (c *call) catchUp() (next time.Time) {
 	for _, conn := range c.connections() {
 		c.hear(conn)
 	}
-	if c.left && c.reading == 0 && c.messages.outbox.empty() {
+	if c.ending != nil && c.ending.moved {
+		return next
+	}
+	now := time.Now()
+	next = c.messages.read(now)
+	if c.left && (!c.listening || !slices.ContainsFunc(c.connections(), (*connection).open)) && c.messages.finish() {
 		c.end(stop(livekitpb.DisconnectReason_CLIENT_INITIATED, "the client has left"))
 	}
+	c.awaitSuccessor()
+	c.deliveries.settle()
 	if c.ending == nil {
+		c.unsaved = c.unsaved || c.up.channels.Outgrown() || c.down.channels.Outgrown()
 		c.news.flush()
 		c.negotiator.catchUp()
 		// A keyframe that overtook the end of the handshake would be lost.
@@ -147,49 +174,61 @@ func (c *call) catchUp() {
 			c.subscriptions.catchUp()
 		}
 	}
-	c.messages.flush()
+	next = datachannel.Earliest(next, c.deliveries.flush(now))
+	for _, conn := range c.connections() {
+		next = datachannel.Earliest(next, conn.channels.Flush(now, c.messages.outbox.empty()))
+	}
+	return next
 }
 
 func (c *call) tick() {
 	c.absent++
-	if c.socket != nil {
-		c.absent = 0
-		// A client ignores the request while it is busy with an earlier one.
-		c.astray++
-		if !c.moved() {
-			c.astray = 0
-		} else if c.astray > 1 {
-			c.askForResume()
+	for _, conn := range c.connections() {
+		// A page that is blocked, as by a dialog, cannot resume, though its browser carries the call on.
+		if answered := conn.tick(); answered && !c.left || c.socket != nil {
+			c.absent = 0
 		}
-		// server-sdk-go sends no pings. With this, a proxy's idle timeout can tell it of a frozen gateway.
-		if c.hello.GetClient().GetSdk() == goSDK {
-			c.sendOldPong()
-		}
-		c.checkPath()
-		c.news.tick()
-		c.messages.tick()
-		c.publications.tick()
-		c.negotiator.tick()
-		for _, conn := range c.connections() {
-			conn.tick()
-		}
-	} else if committing := c.left && !c.messages.outbox.storeFull; c.absent > resumeTicks && !committing {
+	}
+	if committing := c.left && !c.messages.outbox.storeFull; c.absent > resumeTicks && !committing {
 		c.end(stop(livekitpb.DisconnectReason_CONNECTION_TIMEOUT, "the client has not resumed"))
 	}
+	if c.socket == nil {
+		return
+	}
+	// A client ignores the request while it is busy with an earlier one.
+	c.astray++
+	if !c.moved() && c.eviction.asked.IsZero() {
+		c.astray = 0
+	} else if c.astray > 1 {
+		c.askForResume()
+	}
+	// A proxy's idle timeout can then tell a frozen gateway from a client that sends no pings, as server-sdk-go and a blocked page do.
+	c.mute++
+	if c.mute > pingInterval || c.hello.GetClient().GetSdk() == goSDK {
+		c.sendOldPong()
+	}
+	if c.mute <= pingTimeout || c.hello.GetClient().GetSdk() == goSDK {
+		c.negotiator.tick()
+	}
+	c.checkPath()
+	c.news.tick()
+	c.messages.tick()
+	c.publications.tick()
 }
 
+// welcome takes a nil socket if the client did not wait for its join.
 func (c *call) welcome(sock *socket) {
-	c.listen(sock)
+	if sock == nil {
+		c.end(stop(livekitpb.DisconnectReason_CLIENT_INITIATED, "the client did not wait for its join"))
+		return
+	}
+	c.socket = sock
 	c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Joined{Joined: &livekitpb.Joined{
 		Room: c.news.room(), Self: c.news.describeSelf(), Others: c.news.describeOthers(), IceServers: c.up.iceServers(),
 		Server: about(), ServerVersion: about().GetVersion(), PingIntervalS: pingInterval, PingTimeoutS: pingTimeout,
 		PublishCodecs: model.Codecs(), SubscriberPrimary: c.hello.twoConnections, FastPublish: true,
 	}}})
 	c.news.renewToken()
-	for _, event := range c.missed {
-		c.messages.fromRoom(event)
-	}
-	c.missed = nil
 	for _, add := range c.hello.GetTracks() {
 		c.publications.announce(add)
 	}
@@ -203,10 +242,15 @@ func (c *call) welcome(sock *socket) {
 }
 
 func (c *call) resume(sock *socket, h *hello) {
-	resumes.WithLabelValues("here").Inc()
 	c.socket.close()
-	c.listen(sock)
-	c.messages.resumed = time.Now()
+	c.socket = sock
+	c.messages.resumed, c.mute = time.Now(), 0
+	if c.hello.settles() {
+		c.settled = time.Now().Add(settleTime)
+	}
+	if !c.eviction.began.IsZero() {
+		c.planEviction()
+	}
 	// A client that is told 0 drops all that it has held back. With 1 it loses at most its very first packet.
 	resumed := &livekitpb.Resumed{IceServers: c.up.iceServers(), Server: about(), LastSequence: max(c.messages.order.last, 1)}
 	c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Resumed{Resumed: resumed}})
@@ -214,7 +258,7 @@ func (c *call) resume(sock *socket, h *hello) {
 	c.news.repeat()
 	c.negotiator.repeat()
 	if sync := h.GetSync(); sync != nil {
-		c.subscriptions.sync(sync)
+		c.sync(sync)
 	}
 	for _, conn := range c.connections() {
 		conn.silence = 0
@@ -222,33 +266,37 @@ func (c *call) resume(sock *socket, h *hello) {
 	}
 }
 
+func (c *call) sync(m *livekitpb.Sync) {
+	c.subscriptions.sync(m)
+	c.deliveries.sync(m)
+}
+
+// listen passes a socket's messages to the call, which must have been given that socket first.
 func (c *call) listen(sock *socket) {
-	c.socket = sock
-	go func() {
-		for {
-			m, size, err := sock.read()
-			if err != nil {
-				break
-			}
-			c.session.Pace(c.ctx, size/signalDiscount)
-			c.do(func() {
-				if c.socket == sock {
-					c.fromClient(m)
-					c.negotiator.sendAnswer()
-				}
-			})
+	for {
+		m, size, err := sock.read()
+		if err != nil {
+			break
 		}
-		sock.close()
-		c.post(func() {
+		c.session.Pace(c.ctx, size/signalDiscount)
+		c.do(func() {
 			if c.socket == sock {
-				c.socket = nil
+				c.fromClient(m)
+				c.negotiator.sendAnswer()
 			}
 		})
-	}()
+	}
+	sock.close()
+	c.post(func() {
+		if c.socket == sock {
+			c.socket = nil
+		}
+	})
 }
 
 // fromClient ignores what it does not know, such as candidates, for which an ICE-lite server has no use.
 func (c *call) fromClient(m *livekitpb.FromClient) {
+	c.mute = 0
 	c.messages.heard()
 	switch kind := m.GetKind().(type) {
 	case *livekitpb.FromClient_Offer:
@@ -266,10 +314,11 @@ func (c *call) fromClient(m *livekitpb.FromClient) {
 	case *livekitpb.FromClient_TrackSettings:
 		c.subscriptions.adjust(kind.TrackSettings)
 	case *livekitpb.FromClient_Sync:
-		c.subscriptions.sync(kind.Sync)
+		c.sync(kind.Sync)
 	case *livekitpb.FromClient_UpdateSelf:
 		c.profile.update(kind.UpdateSelf)
 	case *livekitpb.FromClient_Leave:
+		c.eviction.told = !c.eviction.asked.IsZero() // She may be leaving to join again.
 		c.readLastPackets(lastPacketsWait)
 	case *livekitpb.FromClient_OldPing:
 		c.sendOldPong()
@@ -293,8 +342,8 @@ func (c *call) fromClient(m *livekitpb.FromClient) {
 
 // readLastPackets ends the call once all that the client sends within a wait has committed.
 func (c *call) readLastPackets(wait time.Duration) {
-	c.left = true
-	c.after(wait, c.stopListening)
+	c.left, c.listening = true, true
+	c.after(wait, func() { c.listening = false })
 	// It may be leaving only to join again, and would then take our own goodbye for the end.
 	c.socket.close()
 }
@@ -317,6 +366,16 @@ func (c *call) checkPath() {
 // askForResume has the client restart ICE, which some do for no other reason.
 func (c *call) askForResume() {
 	c.astray = 0
+	if wait := time.Until(c.settled); wait > 0 {
+		settled := c.settled
+		c.after(wait, func() {
+			if c.settled.Equal(settled) {
+				c.settled = time.Time{}
+				c.askForResume()
+			}
+		})
+		return
+	}
 	leave := &livekitpb.Leave{Reason: livekitpb.DisconnectReason_MIGRATION, Next: livekitpb.Leave_NEXT_RESUME}
 	c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Leave{Leave: leave}})
 }
@@ -332,24 +391,43 @@ func (c *call) hear(conn *connection) {
 		} else if err != nil {
 			conn.lose(err)
 		}
+		if conn.session.Outranked(m) {
+			c.end(moved("another gateway has taken the call over"))
+		}
 		if m == nil || c.ending != nil {
 			return
 		}
-		if m.GetAttached() != nil || m.GetRoute() != nil {
-			c.subscriptions.changed = true
-		}
-		conn.fromRoom(m)
-		if conn == c.down {
-			c.news.notePauses(m)
-		}
-		if m.GetAttached() != nil && c.up.session.Epoch() == c.down.session.Epoch() && c.moved() {
-			c.askForResume()
-		}
-		if conn == c.up {
-			c.fromRoom(m)
-		}
+		c.take(conn, m)
 	}
 	c.post(func() {})
+}
+
+func (c *call) take(conn *connection, m *signalpb.ServerMessage) {
+	if m.GetAttached() != nil || m.GetRoute() != nil {
+		c.subscriptions.changed = true
+	}
+	conn.fromRoom(m)
+	if conn == c.down {
+		c.news.notePauses(m)
+		for _, event := range m.GetFeed().GetEvents() {
+			c.subscriptions.note(event.GetSubscribed())
+		}
+	}
+	if m.GetAttached() != nil && c.up.session.Epoch() == c.down.session.Epoch() && c.moved() {
+		c.askForResume()
+	}
+	if conn == c.up {
+		c.fromRoom(m)
+	}
+}
+
+func (c *call) takeMessage(event *signalpb.Event) {
+	if event.GetActor() == c.self.GetId() {
+		c.messages.noteCommitted(event.GetMessage())
+	} else {
+		c.news.flush() // The client must know the sender.
+		c.deliveries.add(event, c.deliveries.sender(event.GetActor()), false)
+	}
 }
 
 func (c *call) fromRoom(m *signalpb.ServerMessage) {
@@ -357,23 +435,17 @@ func (c *call) fromRoom(m *signalpb.ServerMessage) {
 	case *signalpb.ServerMessage_Feed:
 		for _, event := range kind.Feed.GetEvents() {
 			if event.GetMessage() != nil {
-				c.news.flush() // The client must know the sender.
-				if !c.eviction.withholding {
-					c.messages.fromRoom(event)
-				}
+				c.takeMessage(event)
 				continue
 			}
 			c.publications.note(event)
 			c.news.apply(event)
 			c.subscriptions.changed = true
 		}
-		if !c.eviction.withholding {
-			c.eviction.position = kind.Feed.GetLast()
-		}
+	case *signalpb.ServerMessage_Handover:
+		c.handOver(kind.Handover)
 	case *signalpb.ServerMessage_Lossy:
-		if !c.eviction.withholding {
-			c.messages.lossyFromRoom(kind.Lossy)
-		}
+		c.deliveries.addLossy(kind.Lossy)
 	case *signalpb.ServerMessage_Talkers:
 		c.news.setTalkers(kind.Talkers.GetTracks())
 		c.subscriptions.hear(kind.Talkers.GetTracks())
@@ -381,8 +453,10 @@ func (c *call) fromRoom(m *signalpb.ServerMessage) {
 		c.news.setQualities(kind.Qualities)
 		c.checkPath()
 	case *signalpb.ServerMessage_TryElsewhere:
-		// These clients cannot try another gateway without giving their call up.
-		if c.server.Isolated() {
+		// These clients cannot try another gateway while they keep this one.
+		if c.server.Isolated() && c.movable() {
+			c.end(moved("the gateway cannot reach the store"))
+		} else if c.server.Isolated() {
 			c.end(rejoin(livekitpb.DisconnectReason_SERVER_SHUTDOWN, "the gateway cannot reach the store"))
 		}
 	case *signalpb.ServerMessage_Demand:

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pion/dtls/v3/pkg/protocol"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/datachannel"
 	"github.com/lanternwork/lantern/internal/gateway/delegate"
-	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/media/handshake"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/sdp"
@@ -44,21 +44,43 @@ type connection struct {
 
 	// endpoint is what the client has been told since it last started ICE.
 	endpoint sdp.Endpoint
-	dtls     handshake.Lasting
-	// agreed says that an owner was given the keys, and keyed that they have committed.
-	agreed, keyed bool
-	channels      datachannel.Association
-	// silence counts the ticks for which acknowledged has stood still. What the client sends proves only one direction.
-	acknowledged, silence int
-	lost, checking        bool
+	// fingerprint is that of the gateway which shakes hands, or has done so.
+	fingerprint []byte
+	handshake   handshake.Session
+	// records is set once an owner has been given the SRTP keys, and keyed once they have committed. The client is then sent lastFlight.
+	records    *datachannel.Records
+	keyed      bool
+	lastFlight [][]byte
+	channels   *datachannel.Association
+	// silence counts the ticks for which the channels' answers have stood still.
+	answers, silence int
+	// closed says that the client has ended its channels.
+	closed, lost, checking bool
 	// roundTripMs is what the present owner has been told.
 	roundTripMs int64
+}
+
+func (s *stay) newConnection(session *delegate.Delegate, ms *messages, opensChannels bool) *connection {
+	c := &connection{stay: s, session: session, opensChannels: opensChannels, messages: ms, changes: s.newQueue(session), fingerprint: s.server.dtls.Fingerprint}
+	c.channels = datachannel.New(c.channelConfig())
+	return c
+}
+
+func (c *connection) channelConfig() datachannel.Config {
+	cfg := datachannel.Config{
+		Lossy: lossyLabel, MaxMessage: maxPacket, ReceiveLossy: c.messages.takeLossy, Follows: c.messages.follows,
+		Write: func(packet []byte) { c.session.SendDTLS(c.records.Seal(packet)) },
+	}
+	if c.opensChannels {
+		cfg.Own = []string{reliableLabel, lossyLabel}
+	}
+	return cfg
 }
 
 // present returns the endpoint by the newest route.
 func (c *connection) present() sdp.Endpoint {
 	route := c.session.Route()
-	at := sdp.Endpoint{Ufrag: route.GetIceUfrag(), Password: route.GetIcePassword(), Fingerprint: c.server.dtls.Fingerprint}
+	at := sdp.Endpoint{Ufrag: route.GetIceUfrag(), Password: route.GetIcePassword(), Fingerprint: c.fingerprint}
 	for _, text := range route.GetAddresses() {
 		if address, err := netip.ParseAddrPort(text); err == nil {
 			at.UDP = append(at.UDP, address)
@@ -95,19 +117,26 @@ func (c *connection) expect(client *signalpb.Transport) {
 			}
 		})
 	}
-	if c.dtls != nil {
+	if c.handshake != nil || c.records != nil {
 		return
 	}
-	c.dtls = c.server.dtls.StartLasting(handshake.Client{
+	var lasting handshake.RecordKeys
+	c.handshake = c.server.dtls.Start(handshake.Client{
 		Fingerprint: client.GetFingerprint(), Passive: client.GetDtlsPassive(), Send: c.session.SendDTLS,
-		Agreed: func(keys index.Material, _ [][]byte) {
-			c.post(func() {
-				c.agreed = true
-				c.session.SendKeys(keys.Bytes())
-			})
-		},
-		Failed: func(err error) { c.post(func() { c.lose(err) }) },
+		Lasting: func(keys handshake.RecordKeys) { lasting = keys },
+		Agreed:  func(keys index.Material, lastFlight [][]byte) { c.post(func() { c.agree(keys, lasting, lastFlight) }) },
+		Failed:  func(err error) { c.post(func() { c.lose(err) }) },
 	})
+}
+
+func (c *connection) agree(keys index.Material, lasting handshake.RecordKeys, lastFlight [][]byte) {
+	records, err := datachannel.NewRecords(&livekitpb.Records{WriteKey: lasting.Write, ReadKey: lasting.Read, Next: lasting.Next})
+	if err != nil {
+		c.lose(err)
+		return
+	}
+	c.handshake, c.records, c.lastFlight = nil, records, lastFlight
+	c.session.SendKeys(keys.Bytes())
 }
 
 func (c *connection) fromRoom(m *signalpb.ServerMessage) {
@@ -115,33 +144,45 @@ func (c *connection) fromRoom(m *signalpb.ServerMessage) {
 		c.roundTripMs = 0
 	}
 	switch route := cmp.Or(m.GetRoute(), m.GetAttached().GetRoute()); {
-	case m.GetDtls() != nil && c.dtls != nil:
-		c.dtls.Receive(m.GetDtls())
-	case route == nil || !c.agreed:
+	case len(m.GetDtls()) > 0:
+		c.receive(m.GetDtls())
+	case route == nil || c.records == nil:
 	case route.GetKeyed() && !c.keyed:
 		c.keyed = true
-		go c.serveChannels()
+		c.sendLastFlight()
 	// An owner whose log has been lost may have used the keys, so they are never sent again.
 	case !route.GetKeyed() && (c.keyed || m.GetAttached() != nil):
 		c.end(rejoin(livekitpb.DisconnectReason_STATE_MISMATCH, "the room's owner needs new keys"))
 	}
 }
 
-func (c *connection) serveChannels() {
-	cfg := datachannel.Config{MaxMessage: maxPacket, Receive: c.messages.fromClient, Opened: func() { c.post(func() {}) }}
-	if c.opensChannels {
-		cfg.Own = []datachannel.Channel{{Label: reliableLabel}, {Label: lossyLabel, Lossy: true}}
+func (c *connection) sendLastFlight() {
+	for _, datagram := range c.lastFlight {
+		c.session.SendDTLS(datagram)
 	}
-	c.post(func() { c.reading++ })
-	err := c.channels.Serve(c.listening, c.dtls.Open(), cfg)
-	c.messages.skipGaps()
-	c.post(func() {
-		c.reading--
-		if !c.left {
+}
+
+func (c *connection) receive(datagram []byte) {
+	switch {
+	case c.handshake != nil:
+		c.handshake.Receive(datagram)
+	case !c.keyed || c.closed:
+	case protocol.ContentType(datagram[0]) == protocol.ContentTypeHandshake && !c.channels.Established():
+		c.sendLastFlight()
+	default:
+		packets, err := c.records.Open(datagram)
+		for _, packet := range packets {
+			err = cmp.Or(c.channels.Receive(time.Now(), packet), err)
+		}
+		c.closed = err != nil
+		if c.closed && !c.left {
 			c.lose(err)
 		}
-	})
+	}
 }
+
+// open reports that packets may still come from the client.
+func (c *connection) open() bool { return c.keyed && !c.closed }
 
 // lose has the client join again, unless a better reason to end comes first.
 func (c *connection) lose(err error) {
@@ -153,39 +194,35 @@ func (c *connection) lose(err error) {
 	}
 }
 
-// tick sees that no data channel is dead while its client believes that it works.
-func (c *connection) tick() {
-	acknowledged, _ := c.channels.Progress()
+// tick reports whether the client has answered since the last one. No data channel may be dead while its client believes that it works.
+func (c *connection) tick() (answered bool) {
 	c.silence++
-	if acknowledged != c.acknowledged || !c.keyed {
-		c.acknowledged, c.silence = acknowledged, 0
+	answered = c.channels.Answers() != c.answers
+	if answered || !c.keyed {
+		c.answers, c.silence = c.channels.Answers(), 0
 	}
-	if c.silence >= deadTicks {
+	if c.silence >= deadTicks && c.socket != nil {
 		c.end(rejoin(livekitpb.DisconnectReason_CONNECTION_TIMEOUT, "the client's data channels do not answer"))
-	} else if c.silence >= probeTicks {
-		c.probe()
+	} else if c.silence >= probeTicks || c.channels.Doubtful() {
+		c.channels.Probe()
 	}
-}
-
-// probe sends a packet that holds nothing. Clients ignore it, and their SCTP acknowledges it. pion's own heartbeats are malformed.
-func (c *connection) probe() bool {
-	return c.channels.Send(reliableLabel, session.Encode(&livekitpb.DataPacket{Kind: livekitpb.DataPacket_LOSSY}))
+	return answered
 }
 
 // checkPath calls broken if the client answers over its WebSocket and not over this connection, as when its relay is frozen.
 func (c *connection) checkPath(broken func()) {
-	sock := c.socket
-	before, _ := c.channels.Progress()
-	if c.checking || sock == nil || !c.probe() {
+	sock, before := c.socket, c.channels.Answers()
+	if c.checking || sock == nil || !c.channels.Established() {
 		return
 	}
 	c.checking = true
+	c.channels.Probe()
+	c.after(pathWait/2, c.channels.Probe) // Nothing repeats a probe that is lost.
 	go func() {
 		alive := sock.answers(c.ctx, pathWait)
 		c.after(pathWait, func() {
-			after, _ := c.channels.Progress()
 			c.checking = false
-			if alive && c.socket == sock && after == before {
+			if alive && c.socket == sock && c.channels.Answers() == before {
 				broken()
 			}
 		})
@@ -204,8 +241,8 @@ func (c *connection) noteRoundTrip(ms int64) {
 }
 
 func (c *connection) close(keepStay bool) {
-	if c.dtls != nil {
-		c.dtls.Cancel()
+	if c.handshake != nil {
+		c.handshake.Cancel()
 	}
 	if keepStay {
 		c.session.Close()

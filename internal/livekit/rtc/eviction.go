@@ -8,12 +8,14 @@ import (
 
 	"github.com/lanternwork/lantern/internal/gateway/delegate"
 	"github.com/lanternwork/lantern/internal/livekit/access"
+	"github.com/lanternwork/lantern/internal/livekit/model"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// A client drops its data channels when it joins again, and repeats nothing. So a stopping gateway
-// first lets them run empty, and gives the client a token with which its next gateway can fetch what it misses meanwhile.
+// A stopping gateway asks each client to resume, and the gateway that she comes to takes her call over. Until the cluster's upgrade
+// is finished she must join again instead, and so do some SDKs if one attempt to resume fails. She then drops her data channels, and repeats nothing.
+// So the gateway first lets those run empty, and gives her a token with which the next can fetch what she misses meanwhile.
 
 const (
 	// A channel that has brought nothing for longQuiet is empty. A client that never pauses for that long gets choosyFor, and then shortQuiet must do.
@@ -22,39 +24,81 @@ const (
 	EvictionPatience = 20 * time.Second
 	// rejoinWait is how long a client may go on sending once it is told. livekit-client does so for up to 500 ms, so that not all come at once.
 	rejoinWait = 3 * time.Second
+	// balancerWait is how long a balancer has to notice the stop, and emptyWait how long a call that can move then has to run empty.
+	balancerWait, emptyWait = 1500 * time.Millisecond, time.Second
+	// resumeWait is how long a client has to find another gateway. After that it may be waiting for this one's successor.
+	resumeWait = 3 * time.Second
 	// missedWait bounds how long fetching the missed packets may hold a join up.
 	missedWait = 3 * time.Second
 )
 
 // eviction is how far a stopping gateway has come with a call.
 type eviction struct {
-	// position is how far the room's messages have been passed on. That stops once withholding is set.
-	position    uint64
-	withholding bool
-	// told says that the client has been told to join again.
-	told bool
+	// began is zero until the gateway stops. attempts counts the client's resumes here since.
+	began    time.Time
+	attempts int
+	// asked is when the client was asked to resume, or zero, and told says that it has been told to join again.
+	asked time.Time
+	told  bool
 }
 
 func (c *call) evict() {
 	began := time.Now()
-	c.post(func() { c.evictOnceEmpty(began) })
+	c.post(func() {
+		c.eviction.began = began
+		c.planEviction()
+	})
 }
 
-func (c *call) evictOnceEmpty(began time.Time) {
-	waited, silence := time.Since(began), c.messages.silence()
-	overdue, quiet := waited > EvictionPatience, silence > longQuiet || waited > choosyFor && silence > shortQuiet
-	c.eviction.withholding = c.eviction.withholding || quiet || overdue
-	if empty := quiet && c.messages.delivered(); !empty && !overdue {
-		c.after(shortQuiet, func() { c.evictOnceEmpty(began) })
-		return
+// planEviction also follows a resume that has come back to the stopping gateway.
+func (c *call) planEviction() {
+	e := &c.eviction
+	e.attempts, e.asked, c.deliveries.withholding = e.attempts+1, time.Time{}, false
+	attempt, wait := e.attempts, time.Duration(0)
+	if c.movable() {
+		wait = max(balancerWait, time.Until(c.settled))
 	}
-	if c.left {
-		return
+	since := time.Now().Add(wait)
+	var try func()
+	try = func() {
+		if e.attempts == attempt && !c.left && !c.sendAwayIfEmpty(time.Since(since)) {
+			c.after(shortQuiet, try)
+		}
+	}
+	c.after(wait, try)
+}
+
+// sendAwayIfEmpty reports whether it has.
+func (c *call) sendAwayIfEmpty(waited time.Duration) bool {
+	silence, movable := c.messages.silence(), c.movable()
+	overdue := waited > EvictionPatience || movable && waited > emptyWait
+	quiet := silence > longQuiet || (movable || waited > choosyFor) && silence > shortQuiet
+	c.deliveries.withholding = c.deliveries.withholding || quiet || overdue
+	if empty := quiet && len(c.deliveries.sent) == 0; !empty && !overdue {
+		return false
+	}
+	c.save()
+	if movable {
+		c.eviction.asked = time.Now()
+		c.askForResume()
+		return true
 	}
 	c.eviction.told = c.socket != nil
-	c.news.sendStay(access.Stay{Secret: c.session.Resumption().GetSecret(), Position: c.eviction.position})
 	c.send(rejoin(livekitpb.DisconnectReason_SERVER_SHUTDOWN, "").message())
 	c.readLastPackets(rejoinWait)
+	return true
+}
+
+// awaitSuccessor ends a call that no gateway has asked for, once her token has all that a successor needs.
+func (c *call) awaitSuccessor() {
+	e := c.eviction
+	if e.began.IsZero() || c.left {
+		return
+	}
+	idle := !e.asked.IsZero() && time.Since(e.asked) > resumeWait && c.socket == nil && c.messages.settled()
+	if idle || time.Since(e.began) > EvictionPatience && c.movable() {
+		c.end(moved("the gateway has stopped"))
+	}
 }
 
 // restOfFeed returns an evicted stay's events, from its eviction until a join replaced it.
@@ -65,19 +109,25 @@ func (s *Server) restOfFeed(r *http.Request, room string, stay access.Stay) ([]*
 	return delegate.RestOfFeed(ctx, s.Opener(r), resume)
 }
 
-// messagesFor returns the others' messages in the feed of her last stay. A sender who has joined again since gets the id that her client knows.
-func (c *call) messagesFor(lastID uint32, feed []*signalpb.Event) (missed []*signalpb.Event) {
-	newIDs := map[uint32]uint32{}
+// recap passes on the others' messages in a feed from before the roster, which was that of a stay. A sender who has
+// joined again since gets the id that the client knows. One who has left for good is introduced first, and leaves afterwards.
+func (c *call) recap(stay uint32, feed []*signalpb.Event) {
+	senders := map[uint32]*signalpb.Participant{}
 	for _, event := range feed {
-		if left := event.GetLeft(); left != nil && !left.Hidden {
-			newIDs[left.Participant] = identified(c.roster.Participants, left.Identity).GetId()
+		left := event.GetLeft()
+		if left == nil || left.Hidden || left.Participant == stay {
+			continue
+		}
+		senders[left.Participant] = identified(c.roster.Participants, left.Identity)
+		if senders[left.Participant] == nil {
+			senders[left.Participant] = &signalpb.Participant{Id: left.Participant, Identity: left.Identity}
+			c.news.depart(senders[left.Participant], model.Reason(left.Reason))
 		}
 	}
 	for _, event := range feed {
-		if event.GetMessage() != nil && event.Actor != lastID {
-			event.Actor = cmp.Or(newIDs[event.Actor], event.Actor)
-			missed = append(missed, event)
+		if event.GetMessage() != nil && event.Actor != stay {
+			sender := senders[event.Actor]
+			c.deliveries.add(event, cmp.Or(sender, c.deliveries.sender(event.Actor)), sender != nil && c.roster.Participant(sender.Id) == nil)
 		}
 	}
-	return missed
 }

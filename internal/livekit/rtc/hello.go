@@ -7,8 +7,10 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -22,8 +24,16 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// goSDK is the number by which server-sdk-go names itself.
-const goSDK = 5
+// goSDK is the number by which server-sdk-go names itself, and rustSDK that of the Rust SDK.
+const goSDK, rustSDK = 5, 8
+
+// onRust has the SDKs that are built on the Rust one, by their names and numbers.
+var onRust = map[string]int32{"unity": 6, "rust": rustSDK, "python": 9, "cpp": 10, "node": 12, "unreal": 13, "dotnet": 15}
+
+// settles reports that the client joins again if it is asked to resume within settleTime of doing so.
+func (h *hello) settles() bool {
+	return slices.Contains(slices.Collect(maps.Values(onRust)), h.GetClient().GetSdk())
+}
 
 // hello is what a client says in its request for a WebSocket.
 type hello struct {
@@ -65,6 +75,7 @@ func parseHello(query url.Values) (*livekitpb.Hello, error) {
 		Settings: &livekitpb.Hello_Settings{AutoSubscribe: !query.Has("auto_subscribe") || set("auto_subscribe")},
 		Resume:   set("reconnect"), ParticipantSid: strings.ToValidUTF8(query.Get("sid"), "?"),
 	}
+	h.Client.Sdk = onRust[query.Get("sdk")]
 	if query.Get("sdk") == "go" {
 		h.Client.Sdk = goSDK
 	}

@@ -68,14 +68,16 @@ func (s *Server) join(r *http.Request, h *hello) (*call, error) {
 			return nil, err
 		}
 	}
-	c := newCall(s, h, main, receiver)
+	first := main.First()
+	c := newCall(s, h, main, receiver, &signalpb.Recalled{Roster: first.GetRoster(), Self: first.GetHiddenSelf()})
 	if join.Previous != nil && h.claims.Stay.Secret != nil {
 		feed, err := s.restOfFeed(r, h.claims.Video.Room, h.claims.Stay)
-		c.missed = append(c.messagesFor(h.claims.Stay.Participant, feed), c.missed...)
+		c.recap(h.claims.Stay.Participant, feed)
 		if err != nil {
 			slog.Warn("packets were missed in a rejoin", "protocol", "livekit", "room", h.claims.Video.Room, "identity", claims.Identity, "why", err)
 		}
 	}
+	c.recap(c.self.GetId(), first.GetMissed())
 	return c, nil
 }
 
@@ -113,6 +115,10 @@ func (h *hello) issued() time.Time {
 	return ancient
 }
 
+func (h *hello) kind() livekitpb.ParticipantInfo_Kind {
+	return livekitpb.ParticipantInfo_Kind(livekitpb.ParticipantInfo_Kind_value[strings.ToUpper(h.claims.Kind)])
+}
+
 // ownClaims returns what a token of ours would say for the client.
 func (h *hello) ownClaims(now time.Time) (token.Claims, error) {
 	c := h.claims
@@ -128,7 +134,7 @@ func (h *hello) ownClaims(now time.Time) (token.Claims, error) {
 	}
 	attributes[model.CanUpdateKey] = fmt.Sprint(c.Video.CanUpdateOwnMetadata)
 	attributes[model.ClientKey] = model.Client{
-		JoinedMs: now.UnixMilli(), Kind: livekitpb.ParticipantInfo_Kind(livekitpb.ParticipantInfo_Kind_value[strings.ToUpper(c.Kind)]),
+		JoinedMs: now.UnixMilli(), Kind: h.kind(),
 		Protocol: h.GetClient().GetClientProtocol(), Capabilities: h.GetClient().GetCapabilities(),
 	}.String()
 	// With this key, the name in a newer token outranks one that the app's server has set.
@@ -151,7 +157,7 @@ func (h *hello) ownClaims(now time.Time) (token.Claims, error) {
 // her stay, so they undo no removal, replace nobody who has joined as her since, and enter no later meeting.
 func (h *hello) renewed(self *livekitpb.ParticipantInfo, stay access.Stay, now time.Time) access.Claims {
 	c := h.claims
-	c.Name, c.Metadata, c.Attributes, c.Stay = self.GetName(), self.GetMetadata(), self.GetAttributes(), stay
+	c.Name, c.Metadata, c.Attributes, c.Stay, c.Call = self.GetName(), self.GetMetadata(), self.GetAttributes(), stay, nil
 	c.IssuedAt, c.ExpiresAt = jwt.NewNumericDate(h.issued()), jwt.NewNumericDate(now.Add(tokenLife))
 	c.Video.CanUpdateOwnMetadata = self.GetPermission().GetCanUpdateMetadata()
 	c.Video.RoomCreate, c.Video.RoomList, c.Video.RoomAdmin = false, false, false

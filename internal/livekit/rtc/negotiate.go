@@ -64,6 +64,7 @@ func (n *negotiator) takeOffer(m *livekitpb.Description) {
 
 func (n *negotiator) sendAnswer() {
 	if n.answer != nil {
+		n.save()
 		n.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Answer{Answer: n.answer}})
 		n.answer = nil
 	}
@@ -127,6 +128,7 @@ func (n *negotiator) offer(lacking map[sdp.Kind]int) {
 	m := &livekitpb.Description{Type: "offer", Id: n.offers, TrackSidsByMid: n.subscriptions.place(offer)}
 	n.complete(offer)
 	m.Sdp = offer.Answer(at)
+	n.save()
 	n.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Offer{Offer: m}})
 }
 

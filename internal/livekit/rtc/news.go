@@ -17,6 +17,8 @@ import (
 const (
 	// departureMemory outlasts the time for which a socket can be dead unnoticed, and then the wait for a resume.
 	departureMemory = time.Minute
+	// departureDelay is how long the news of a departure may wait for the leaver's packets.
+	departureDelay = 10 * time.Second
 	// talkingLevel stands for the loudness of every talker, which a room does not announce.
 	talkingLevel = 0.5
 )
@@ -36,26 +38,30 @@ var ratings = map[signalpb.Quality_Level]struct {
 type news struct {
 	*stay
 	publications *publications
-	// version counts the events.
+	deliveries   *deliveries
+	// version is the position of the last event, so it rises through a change of gateway too.
 	version uint32
-	// The client has yet to be told of stale participants, of the departures from untold on, and of the room if that is stale.
+	// The client has yet to be told of stale participants, of some departures, and of the room if that is stale.
 	stale      map[uint32]bool
 	departures []departure
-	untold     int
 	staleRoom  bool
 	// What the client has been told of participants, and of tracks.
 	talking, paused map[uint32]bool
 	qualities       map[uint32]signalpb.Quality_Level
 	renewed         time.Time
+	// summary returns the call, sealed, or nil if it cannot move.
+	summary func() []byte
 }
 
 type departure struct {
-	who *livekitpb.ParticipantInfo
-	at  time.Time
+	who  *livekitpb.ParticipantInfo
+	id   uint32
+	at   time.Time
+	told bool
 }
 
-func newNews(s *stay, own *publications) *news {
-	return &news{stay: s, publications: own, version: 1, stale: map[uint32]bool{}}
+func newNews(s *stay, own *publications, position uint64) *news {
+	return &news{stay: s, publications: own, version: uint32(position), stale: map[uint32]bool{}}
 }
 
 func (n *news) room() *livekitpb.Room { return n.meeting.Room(n.roster.At(n.meeting.Life, 0)) }
@@ -85,7 +91,7 @@ func (n *news) describeOthers() (others []*livekitpb.ParticipantInfo) {
 }
 
 func (n *news) apply(event *signalpb.Event) {
-	n.version++
+	n.version = max(n.version, uint32(event.GetPosition()))
 	switch kind := event.GetKind().(type) {
 	case *signalpb.Event_Joined:
 		n.stale[kind.Joined.GetId()], n.staleRoom = true, true
@@ -120,7 +126,7 @@ func (n *news) apply(event *signalpb.Event) {
 func (n *news) noteChange(participant uint32) {
 	n.stale[participant] = true
 	if participant == n.self.GetId() {
-		n.renewed = time.Time{}
+		n.unsaved = true
 	}
 }
 
@@ -133,17 +139,35 @@ func (n *news) noteDeparture(left *signalpb.Leave) {
 	case left.GetParticipant() == n.self.GetId():
 		n.end(stop(reason, "the participant is no longer in the room"))
 	case p != nil:
-		who := n.describe(p, nil)
-		who.State, who.DisconnectReason = livekitpb.ParticipantInfo_DISCONNECTED, reason
-		n.departures, n.untold, n.staleRoom = append(n.departures, departure{who, time.Now()}), n.untold+1, true
+		n.depart(p, reason)
 	}
+}
+
+func (n *news) depart(p *signalpb.Participant, reason livekitpb.DisconnectReason) {
+	who := n.describe(p, nil)
+	who.State, who.DisconnectReason = livekitpb.ParticipantInfo_DISCONNECTED, reason
+	n.departures, n.staleRoom = append(n.departures, departure{who: who, id: p.GetId(), at: time.Now()}), true
+}
+
+// introduce tells the client of a sender who left before this gateway had the call. A client that knows her ignores so old a version.
+func (n *news) introduce(p *signalpb.Participant) {
+	who := n.describe(p, nil)
+	who.Version = 0
+	n.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Participants{Participants: &livekitpb.Participants{Changed: []*livekitpb.ParticipantInfo{who}}}})
+}
+
+// overtakes reports that the news of a departure would come before the leaver's last packets, which would then have no sender.
+func (n *news) overtakes(d *departure) bool {
+	return n.deliveries.owes(d.id) && identified(n.roster.Participants, d.who.GetIdentity()) == nil && time.Since(d.at) < departureDelay
 }
 
 // flush lists departures first, since clients go by identity, and somebody may have come back.
 func (n *news) flush() {
 	var changed []*livekitpb.ParticipantInfo
-	for _, d := range n.departures[len(n.departures)-n.untold:] {
-		changed = append(changed, d.who)
+	for i := range n.departures {
+		if d := &n.departures[i]; !d.told && !n.overtakes(d) {
+			d.told, changed = true, append(changed, d.who)
+		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(n.stale)) {
 		if p := n.roster.Participant(id); id == n.self.GetId() {
@@ -153,7 +177,7 @@ func (n *news) flush() {
 		}
 	}
 	// The token goes first, so that a client comes back with every change that it has seen take effect.
-	if n.renewed.IsZero() {
+	if n.unsaved {
 		n.renewToken()
 	}
 	if changed != nil {
@@ -163,7 +187,7 @@ func (n *news) flush() {
 		n.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Room{Room: &livekitpb.RoomChanged{Room: n.room()}}})
 	}
 	clear(n.stale)
-	n.untold, n.staleRoom = 0, false
+	n.staleRoom = false
 }
 
 // repeat sends all that a client which has resumed may have missed.
@@ -178,7 +202,10 @@ func (n *news) repeat() {
 		n.paused[t.Id] = t.Codec != signalpb.Codec_CODEC_OPUS && !paused[t.Id]
 	}
 	n.departures = slices.DeleteFunc(n.departures, func(d departure) bool { return present[d.who.GetIdentity()] })
-	n.untold, n.staleRoom, n.renewed = len(n.departures), true, time.Time{}
+	for i := range n.departures {
+		n.departures[i].told = false
+	}
+	n.staleRoom, n.unsaved = true, true
 	n.flush()
 	n.tellTalking(talking)
 	n.tellPaused(paused)
@@ -186,20 +213,26 @@ func (n *news) repeat() {
 }
 
 func (n *news) tick() {
-	for len(n.departures) > n.untold && time.Since(n.departures[0].at) > departureMemory {
+	for len(n.departures) > 0 && time.Since(n.departures[0].at) > departureMemory {
 		n.departures = n.departures[1:]
 	}
-	if time.Since(n.renewed) > tokenRenewal {
-		n.renewToken()
-	}
+	age := time.Since(n.renewed)
+	n.unsaved = n.unsaved || age > tokenRenewal || age > n.deliveries.staleAfter()
 }
 
-func (n *news) renewToken() { n.sendStay(access.Stay{}) }
-
-// sendStay sends a token that names the present stay.
-func (n *news) sendStay(stay access.Stay) {
-	n.renewed, stay.Life, stay.Participant = time.Now(), n.meeting.Life, n.self.GetId()
-	n.sendToken(n.hello.renewed(n.describeSelf(), stay, n.renewed))
+// renewToken sends one that names the present stay. A client that has been sent away keeps the one that it was sent away with.
+func (n *news) renewToken() {
+	if n.socket == nil || n.left {
+		return
+	}
+	stay := access.Stay{Life: n.meeting.Life, Participant: n.self.GetId()}
+	if ds := n.deliveries; ds.withholding {
+		stay.Secret, stay.Position = n.session.Resumption().GetSecret(), ds.before(ds.held)
+	}
+	n.renewed, n.unsaved = time.Now(), false
+	claims := n.hello.renewed(n.describeSelf(), stay, n.renewed)
+	claims.Call = n.summary()
+	n.sendToken(claims)
 }
 
 func (n *news) sendToken(claims access.Claims) {

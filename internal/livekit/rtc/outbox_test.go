@@ -8,17 +8,14 @@ import (
 	"testing/synctest"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/livekitpb"
-	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 func onBench(t *testing.T, test func(*bench)) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t)
+		b.connect()
 		b.settle()
 		b.commit()
 		test(b)
@@ -27,17 +24,16 @@ func onBench(t *testing.T, test func(*bench)) {
 
 func (b *bench) pass(length time.Duration) {
 	for end := time.Now().Add(length); time.Now().Before(end); b.settle() {
-		time.Sleep(time.Millisecond)
+		time.Sleep(5 * time.Millisecond)
+		b.carry()
 	}
 }
 
 // sends has the client send each letter of a word as a reliable packet.
 func (b *bench) sends(word string, to ...string) {
-	go func() {
-		for _, letter := range []byte(word) {
-			b.messages.fromClient(reliableLabel, session.Encode(&livekitpb.DataPacket{DestinationIdentities: to, User: &livekitpb.UserPacket{Payload: []byte{letter}}}))
-		}
-	}()
+	for _, letter := range []byte(word) {
+		b.client.send(&livekitpb.DataPacket{DestinationIdentities: to, User: &livekitpb.UserPacket{Payload: []byte{letter}}})
+	}
 	b.pass(100 * time.Millisecond)
 }
 
@@ -81,6 +77,7 @@ func TestPacketsGoTogetherAndAreRepeatedInOrder(t *testing.T) {
 func TestNoPacketOvertakesOneThatFollowsItsRecipient(t *testing.T) {
 	for want, to := range map[string][]string{"|a5": nil, "|a5b5": {"bob"}} {
 		onBench(t, func(b *bench) {
+			b.server = upgradingServer
 			b.sends("a", "bob")
 			b.roomSays(`feed{events{left{participant:1}} events{joined{id:5 identity:"bob"}}}`)
 			b.sends("b", to...)
@@ -99,7 +96,7 @@ func TestALeaversPacketsHaveAsLongAsTheyNeed(t *testing.T) {
 		for range 2 * resumeTicks {
 			b.tick()
 		}
-		b.settle()
+		b.pass(2 * lastPacketsWait)
 		if b.ending != nil {
 			b.Fatalf("the call has ended: %s", b.ending.why)
 		}
@@ -127,11 +124,11 @@ func TestALeaverDoesNotWaitForEverForSpaceInTheStore(t *testing.T) {
 
 func TestAClientIsHeardWhileItWaitsToJoinAgain(t *testing.T) {
 	onBench(t, func(b *bench) {
-		b.reading = 1
+		b.server = upgradingServer
 		b.evict()
 		b.pass(time.Second)
-		if !b.eviction.told || b.listening.Err() != nil {
-			b.Errorf("it has been told: %v, and the reading of its channels has ended: %v", b.eviction.told, b.listening.Err())
+		if !b.eviction.told || b.ending != nil {
+			b.Errorf("it has been told: %v, and the call's end is %v", b.eviction.told, b.ending)
 		}
 	})
 }
@@ -148,22 +145,24 @@ func TestAMoveLosesNoPacketThatTheGatewayHasAcknowledged(t *testing.T) {
 	})
 }
 
-// livekit-client looks a packet's sender up in its roster, and takes one that it does not find for the app's server.
-func TestAMissedPacketComesFromSomebodyWhomTheClientKnows(t *testing.T) {
-	knownbug.Expect(t, "of whom the client was never told")
+func TestAPacketForSeveralPeopleIsOneRequest(t *testing.T) {
 	onBench(t, func(b *bench) {
-		b.missed = b.messagesFor(9, parse(&signalpb.Feed{}, `events{actor:7 message{}} events{left{participant:7 identity:"cynthia"}}`).Events)
-		for _, event := range b.missed {
-			b.messages.fromRoom(event)
-		}
-		b.settle()
-		packet := new(livekitpb.DataPacket)
-		if err := proto.Unmarshal(b.messages.held[0], packet); err != nil {
-			b.Fatal(err)
-		}
-		isSender := func(p *livekitpb.ParticipantInfo) bool { return p.GetIdentity() == packet.GetParticipantIdentity() }
-		if !slices.ContainsFunc(b.news.describeOthers(), isSender) {
-			b.Errorf("the packet is from %q, of whom the client was never told", packet.GetParticipantIdentity())
+		b.sends("a", "cy", "bob", "cy")
+		if got := b.commit(); len(got) != 1 || !slices.Equal(got[0].GetMessage().GetToIdentities(), []string{"bob", "cy"}) {
+			b.Errorf("the room has taken %v", got)
 		}
 	})
+}
+
+func TestOnlyAnAgentSpeaksForSomebody(t *testing.T) {
+	for kind, want := range map[string]string{"agent": "bob", "standard": ""} {
+		onBench(t, func(b *bench) {
+			b.hello.claims.Kind = kind
+			b.client.send(&livekitpb.DataPacket{ParticipantIdentity: "bob"})
+			b.pass(100 * time.Millisecond)
+			if got := b.commit(); len(got) != 1 || got[0].GetMessage().GetSpeaksFor() != want {
+				b.Errorf("of a %s the room has taken %v", kind, got)
+			}
+		})
+	}
 }

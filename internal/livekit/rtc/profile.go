@@ -13,6 +13,8 @@ import (
 type profile struct {
 	*stay
 	changes *queue
+	// open has the updates that the room has yet to decide.
+	open []*livekitpb.UpdateSelf
 }
 
 func (p *profile) update(m *livekitpb.UpdateSelf) {
@@ -32,6 +34,7 @@ func (p *profile) update(m *livekitpb.UpdateSelf) {
 		answer(livekitpb.Outcome_CODE_LIMIT, err.Error())
 		return
 	}
+	p.open = append(p.open, m)
 	p.changes.add(func() *signalpb.Change {
 		// Clients repeat what they do not change, and the room would refuse that if the app's server has set it.
 		changed := maps.Clone(values)
@@ -41,6 +44,7 @@ func (p *profile) update(m *livekitpb.UpdateSelf) {
 		})
 		return &signalpb.Change{Kind: &signalpb.Change_Attributes{Attributes: &signalpb.Attributes{Values: changed}}}
 	}, func(_ *signalpb.Event, why *signalpb.Error) {
+		p.open = p.open[1:]
 		switch why.GetCode() {
 		case signalpb.Error_CODE_UNSPECIFIED:
 			p.post(func() { answer(livekitpb.Outcome_CODE_OK, "") }) // That is after the news of the change.

@@ -26,8 +26,9 @@ const (
 
 // publication is a track that the client sends. The client announces it, and then offers a section for it.
 type publication struct {
-	sid string
-	add *livekitpb.AddTrack
+	sid    string
+	serial uint32
+	add    *livekitpb.AddTrack
 	// track has a MID once it has a section, and an id once the room has it. It is muted as far as the client knows.
 	track *signalpb.Track
 	// age counts the ticks without a section.
@@ -58,6 +59,10 @@ func (ps *publications) withID(id uint32) *publication {
 	return ps.find(func(p *publication) bool { return id != 0 && p.track.Id == id })
 }
 
+func (ps *publications) withSID(sid string) *publication {
+	return ps.find(func(p *publication) bool { return p.sid == sid })
+}
+
 // tracks returns those that the client believes that it has.
 func (ps *publications) tracks() (tracks []*signalpb.Track) {
 	for _, p := range ps.all {
@@ -84,13 +89,20 @@ func (ps *publications) announce(add *livekitpb.AddTrack) {
 	case len(ps.tracks()) >= room.MaxTracks:
 		refusal.Code, refusal.Message = livekitpb.Outcome_CODE_LIMIT, fmt.Sprintf("a participant may publish at most %d tracks", room.MaxTracks)
 	default:
-		p := &publication{sid: ps.meeting.TrackSID(track), add: add, track: track}
-		track.Codec, track.Layers = p.codec(), p.sizes()
-		ps.all = append(ps.all, p)
+		p := ps.add(add, ps.serial)
+		ps.save()
 		ps.tellAdded(p)
 		return
 	}
 	ps.tellOutcome(refusal)
+}
+
+func (ps *publications) add(add *livekitpb.AddTrack, serial uint32) *publication {
+	track := model.Announced(add, ps.self.GetId(), serial)
+	p := &publication{sid: ps.meeting.TrackSID(track), serial: serial, add: add, track: track}
+	track.Codec, track.Layers = p.codec(), p.sizes()
+	ps.all = append(ps.all, p)
+	return p
 }
 
 func (ps *publications) tellAdded(p *publication) {
@@ -196,12 +208,11 @@ func (p *publication) complete(offered *signalpb.Track) {
 func (ps *publications) publish(fresh []*publication) {
 	for _, p := range fresh {
 		ps.changes.add(func() *signalpb.Change {
-			if p.ended {
+			if p.ended || p.track.Id != 0 {
 				return nil
 			}
 			return &signalpb.Change{Kind: &signalpb.Change_Publish{Publish: proto.CloneOf(p.track)}}
-		}, func(event *signalpb.Event, why *signalpb.Error) {
-			p.track.Id = event.GetPublished().GetId()
+		}, func(_ *signalpb.Event, why *signalpb.Error) {
 			if why != nil {
 				ps.stopTrack(p, why.GetMessage())
 			}
@@ -213,7 +224,7 @@ func (ps *publications) unpublish(p *publication) {
 	if p.ended {
 		return
 	}
-	p.ended = true
+	p.ended, ps.unsaved = true, true
 	ps.changes.add(func() *signalpb.Change {
 		if p.track.Id == 0 {
 			return nil
@@ -232,7 +243,7 @@ func (ps *publications) stopTrack(p *publication, why string) {
 }
 
 func (ps *publications) restrict(restricted bool) {
-	ps.restricted = restricted
+	ps.restricted, ps.unsaved = restricted, true
 	if restricted {
 		for _, p := range ps.all {
 			ps.stopTrack(p, noAudiences)
@@ -241,11 +252,15 @@ func (ps *publications) restrict(restricted bool) {
 }
 
 func (ps *publications) mute(m *livekitpb.Mute) {
-	p := ps.find(func(p *publication) bool { return p.sid == m.GetSid() })
+	p := ps.withSID(m.GetSid())
 	if p == nil {
 		return
 	}
-	p.track.Muted, p.silenced = m.GetMuted(), false
+	p.track.Muted, p.silenced, ps.unsaved = m.GetMuted(), false, true
+	ps.askToMute(p)
+}
+
+func (ps *publications) askToMute(p *publication) {
 	ps.changes.add(func() *signalpb.Change {
 		if p.track.Id == 0 || p.ended {
 			return nil
@@ -263,8 +278,13 @@ func (ps *publications) silence(p *publication) {
 	ps.tell(p)
 }
 
-// note passes on what others have done to the client's tracks.
+// note gives the client's tracks their ids, and passes on what others have done to them.
 func (ps *publications) note(event *signalpb.Event) {
+	if t := event.GetPublished(); t != nil && t.Participant == ps.self.GetId() {
+		if p := ps.withSID(ps.meeting.TrackSID(t)); p != nil {
+			p.track.Id, ps.unsaved = t.Id, true
+		}
+	}
 	if p := ps.withID(event.GetMuted().GetTrack()); p != nil && event.GetActor() != ps.self.GetId() {
 		ps.silence(p)
 	}

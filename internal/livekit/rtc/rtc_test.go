@@ -3,13 +3,10 @@ package rtc
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"net/url"
 	"os"
-	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -44,11 +41,14 @@ type bench struct {
 	inbox    session.Client
 	requests []*signalpb.Request
 	spent    []uint32
+	// position is that of the feed, and answered has what the call has said to other gateways.
+	position uint64
+	answered [][]byte
+	client   *dataClient
 }
 
-func (b *bench) SendDTLS(uint64, *clusterpb.Dtls) {}
-func (b *bench) Charge(int) time.Duration         { return 0 }
-func (b *bench) Close(*signalpb.Goodbye)          {}
+func (b *bench) Charge(int) time.Duration { return 0 }
+func (b *bench) Close(*signalpb.Goodbye)  {}
 func (b *bench) Send(m *signalpb.ClientMessage) {
 	b.spent = append(b.spent, m.GetConfirm().GetSpent()...)
 	if m.GetRequest() != nil {
@@ -56,29 +56,58 @@ func (b *bench) Send(m *signalpb.ClientMessage) {
 	}
 }
 
-var testServer, _ = NewServer(Config{
-	Keys:    func() []token.Key { return []token.Key{{ID: "key", Secret: []byte("secret")}} },
-	Version: func(string) uint32 { return version.Current },
-})
+func (b *bench) SendDTLS(_ uint64, m *clusterpb.Dtls) {
+	if m.GetHandover() != nil {
+		b.answered = append(b.answered, m.GetHandover())
+	} else if m.GetDatagram() != nil && b.client != nil {
+		b.client.inbound = append(b.client.inbound, m.GetDatagram())
+	}
+}
+
+type plainSealer struct{}
+
+func (plainSealer) Seal(plain, _ []byte) []byte           { return plain }
+func (plainSealer) Open(sealed, _ []byte) ([]byte, error) { return sealed, nil }
+
+func serverAt(cluster uint32) *Server {
+	s, _ := NewServer(Config{
+		Keys:    func() []token.Key { return []token.Key{{ID: "key", Secret: []byte("secret")}} },
+		Version: func(string) uint32 { return cluster }, Sealer: plainSealer{},
+	})
+	return s
+}
+
+var testServer, upgradingServer = serverAt(version.Current), serverAt(version.Previous)
+
+const benchRoster = `roster{position:10 participants{id:1 identity:"bob"} participants{id:3 identity:"ada" grants{publish:true subscribe:true}}
+	tracks{id:2 participant:1 source:SOURCE_CAMERA codec:CODEC_VP8 layers{}}}`
+
+// open is a [delegate.Opener].
+func (b *bench) open(hello *signalpb.ClientMessage, inbox session.Client) (delegate.Session, *signalpb.Error) {
+	first := parse(&signalpb.ServerMessage{}, `epoch:1 attached{attachment:1 participant:3 room:"r" route{ice_ufrag:"u" ice_password:"p" addresses:"192.0.2.1:1"}`+benchRoster+`}`)
+	attached := first.GetAttached()
+	for route := attached.Route; len(route.Ssrcs) < speaker.TalkerSlots+room.MaxVideoSlots+room.MaxAudioSlots; {
+		route.Ssrcs = append(route.Ssrcs, index.InitialSSRC(len(route.Ssrcs)))
+	}
+	b.inbox, b.position = inbox, attached.Roster.Position
+	if resume := hello.GetResume(); resume != nil {
+		attached.Roster, attached.Route.Keyed, b.position = nil, true, resume.Position
+	}
+	inbox.Queue(session.Encode(first), nil)
+	return b, nil
+}
+
+func newSocket() *socket { return &socket{output: actor.NewMailbox[[]byte]()} }
 
 func newBench(t testing.TB) *bench {
 	b := &bench{TB: t}
-	d, err := delegate.Join(context.Background(), func(_ *signalpb.ClientMessage, inbox session.Client) (delegate.Session, *signalpb.Error) {
-		first := parse(&signalpb.ServerMessage{}, `epoch:1 attached{attachment:1 participant:3 room:"r" route{ice_ufrag:"u" ice_password:"p" addresses:"192.0.2.1:1"} roster{
-			participants{id:1 identity:"bob"} participants{id:3 identity:"ada" grants{publish:true subscribe:true}}
-			tracks{id:2 participant:1 source:SOURCE_CAMERA codec:CODEC_VP8 layers{}}}}`)
-		for route := first.GetAttached().Route; len(route.Ssrcs) < speaker.TalkerSlots+room.MaxVideoSlots+room.MaxAudioSlots; {
-			route.Ssrcs = append(route.Ssrcs, index.InitialSSRC(len(route.Ssrcs)))
-		}
-		b.inbox = inbox
-		inbox.Queue(session.Encode(first), nil)
-		return b, nil
-	}, &signalpb.Join{})
+	d, err := delegate.Join(context.Background(), b.open, &signalpb.Join{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	b.call = newCall(testServer, &hello{Hello: parse(&livekitpb.Hello{}, `settings{auto_subscribe:true}`)}, d, d)
-	b.socket, b.up.keyed = &socket{output: actor.NewMailbox[[]byte]()}, true
+	h := &hello{Hello: parse(&livekitpb.Hello{}, `settings{auto_subscribe:true}`)}
+	b.call = newCall(testServer, h, d, d, &signalpb.Recalled{Roster: d.First().GetRoster()})
+	b.socket, b.up.keyed = newSocket(), true
 	t.Cleanup(b.cancel)
 	t.Cleanup(func() { b.up.close(false) })
 	return b
@@ -101,8 +130,17 @@ func (b *bench) takes(m *livekitpb.FromClient) {
 func (b *bench) clientSays(text string) { b.takes(parse(&livekitpb.FromClient{}, text)) }
 
 func (b *bench) roomSays(text string) {
-	b.inbox.Queue(session.Encode(parse(&signalpb.ServerMessage{}, text)), nil)
+	b.queue(parse(&signalpb.ServerMessage{}, text))
 	b.settle()
+}
+
+// queue gives a feed's events their positions.
+func (b *bench) queue(m *signalpb.ServerMessage) {
+	for _, event := range m.GetFeed().GetEvents() {
+		b.position++
+		event.Position, m.GetFeed().Last = b.position, b.position
+	}
+	b.inbox.Queue(session.Encode(m), nil)
 }
 
 func offerOf(t testing.TB, client string) *livekitpb.FromClient {
@@ -122,7 +160,10 @@ func (b *bench) commit() (changes []*signalpb.Change) {
 		if track := proto.CloneOf(r.Change.GetPublish()); track != nil {
 			track.Id, event.Kind = 100+uint32(r.Counter), &signalpb.Event_Published{Published: track}
 		}
-		b.inbox.Account(1, 0, 0, session.Encode(event))
+		if sub := r.Change.GetSubscribe(); sub != nil {
+			event.Kind = &signalpb.Event_Subscribed{Subscribed: sub}
+		}
+		b.queue(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Feed{Feed: &signalpb.Feed{Events: []*signalpb.Event{event}}}})
 		b.settle()
 	}
 	return changes
@@ -176,7 +217,8 @@ func TestAChangeThatIsRefusedForAWhileIsNotOvertaken(t *testing.T) {
 
 func TestKeysThatAnOwnerLacksAreNotSentAgain(t *testing.T) {
 	b := newBench(t)
-	b.up.agreed, b.up.keyed = true, false
+	b.connect()
+	b.up.keyed = false
 	b.roomSays(`epoch:2 attached{attachment:2 participant:3 route{}}`)
 	if b.ending == nil || b.ending.next != livekitpb.Leave_NEXT_REJOIN {
 		t.Errorf("the call's end is %v", b.ending)
@@ -265,9 +307,10 @@ func FuzzPacket(f *testing.F) {
 	forged := session.Encode(parse(&livekitpb.DataPacket{}, `participant_identity:"ada" sequence:9 user{participant_identity:"ada" topic:"livekit.packet"}`))
 	f.Add(forged)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		packet, encoded := new(livekitpb.DataPacket), newBench(t).messages.encode(livekitpb.DataPacket_RELIABLE, 1, "livekit.packet", data)
+		b := newBench(t)
+		packet, encoded := new(livekitpb.DataPacket), b.deliveries.encode(b.deliveries.sender(1), &signalpb.AppMessage{Topic: "livekit.packet", Data: data}, 11)
 		if err := proto.Unmarshal(encoded, packet); encoded != nil &&
-			(err != nil || packet.ParticipantIdentity != "bob" || packet.Sequence != 0 || packet.User != nil && packet.User.ParticipantIdentity != "bob") {
+			(err != nil || packet.ParticipantIdentity != "bob" || packet.Sequence != 11 || packet.User != nil && packet.User.ParticipantIdentity != "bob") {
 			t.Errorf("%v (%v)", packet, err)
 		}
 	})
@@ -282,22 +325,15 @@ func BenchmarkAnswer(b *testing.B) {
 }
 
 func TestACallOutlastsItsClientsLeaveWhileItReads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t)
-		b.reading = 1
+	onBench(t, func(b *bench) {
 		b.clientSays(`leave{}`)
-		if b.ending != nil || b.listening.Err() != nil {
-			t.Fatal("packets that are still on their way would be lost")
+		b.sends("a")
+		b.pass(2 * lastPacketsWait)
+		if b.ending != nil {
+			t.Fatal("a packet that was still on its way would be lost")
 		}
-		time.Sleep(2 * lastPacketsWait)
-		b.settle()
-		if b.ending != nil || b.listening.Err() == nil {
-			t.Fatal("the channels should now be closed, and still be read")
-		}
-		b.reading = 0
-		b.settle()
-		if b.ending == nil {
-			t.Error("the call goes on")
+		if got := b.commit(); len(got) != 1 || b.ending == nil {
+			t.Errorf("the room has taken %v, and the call's end is %v", got, b.ending)
 		}
 	})
 }
@@ -318,63 +354,24 @@ func TestANameTakesNoSpaceFromTheMetadata(t *testing.T) {
 
 func TestAnEvictionWaitsForThePacketInHandButNotForEver(t *testing.T) {
 	for _, commits := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
-			b := newBench(t)
-			pass := func(length time.Duration) {
-				for end := time.Now().Add(length); time.Now().Before(end); b.settle() {
-					time.Sleep(shortQuiet)
-				}
-			}
-			go b.messages.fromClient(reliableLabel, session.Encode(parse(&livekitpb.DataPacket{}, `user{payload:"x"}`)))
-			pass(time.Second)
+		onBench(t, func(b *bench) {
+			b.server = upgradingServer
+			b.sends("x")
+			b.pass(time.Second)
 			b.evict()
-			pass(EvictionPatience / 2)
+			b.pass(EvictionPatience / 2)
 			if b.eviction.told {
 				t.Fatal("the client is sent away before its packet has committed")
 			}
 			if commits {
 				b.commit()
 			} else {
-				pass(EvictionPatience / 2)
+				b.pass(EvictionPatience / 2)
 			}
-			pass(time.Second)
+			b.pass(time.Second)
 			if !b.eviction.told {
 				t.Errorf("the client is still kept (its packet commits: %v)", commits)
 			}
 		})
-	}
-}
-
-func TestAnAddressedPacketFollowsItsRecipientThroughARejoin(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t)
-		sent := func() (to []uint32) {
-			for synctest.Wait(); !b.mail.Empty(); synctest.Wait() {
-				b.settle()
-			}
-			for _, r := range b.requests {
-				if m := r.GetChange().GetMessage(); m != nil {
-					to = append(to, m.GetTo())
-				}
-			}
-			return to
-		}
-		b.settle()
-		go b.messages.fromClient(reliableLabel, session.Encode(parse(&livekitpb.DataPacket{}, `destination_identities:"bob" user{payload:"x"}`)))
-		sent()
-		b.roomSays(fmt.Sprintf(`feed{events{left{participant:1}} events{joined{id:5 identity:"bob"}} events{actor:3 counter:%d rejected{code:CODE_NOT_FOUND}}}`,
-			b.requests[len(b.requests)-1].GetCounter()))
-		if to := sent(); !slices.Equal(to, []uint32{1, 5}) {
-			t.Errorf("it is sent to %v", to)
-		}
-	})
-}
-
-func TestAMissedPacketNamesASenderWhoHasJoinedAgain(t *testing.T) {
-	feed := parse(&signalpb.Feed{}, `events{actor:7 message{}} events{actor:8 message{}} events{actor:9 message{}}
-		events{left{participant:7 identity:"bob"}} events{left{participant:8 identity:"bob" hidden:true}}`)
-	missed := newBench(t).messagesFor(9, feed.Events)
-	if len(missed) != 2 || missed[0].Actor != 1 || missed[1].Actor != 8 {
-		t.Errorf("she is sent %v", missed)
 	}
 }

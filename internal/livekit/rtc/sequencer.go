@@ -29,8 +29,11 @@ func (s *sequencer) take(packet *livekitpb.DataPacket) (due []*livekitpb.DataPac
 		return []*livekitpb.DataPacket{packet}
 	case number <= s.last || s.early[number] != nil:
 		return nil
-	case s.early == nil: // A client may count on from an earlier call.
-		s.last, s.early = number-1, map[uint32]*livekitpb.DataPacket{}
+	case s.last == 0: // A client may count on from an earlier call.
+		s.last = number - 1
+	}
+	if s.early == nil {
+		s.early = map[uint32]*livekitpb.DataPacket{}
 	}
 	s.early[number], s.earlyBytes = packet, s.earlyBytes+proto.Size(packet)
 	for s.early[s.last+1] != nil {
@@ -42,10 +45,18 @@ func (s *sequencer) take(packet *livekitpb.DataPacket) (due []*livekitpb.DataPac
 	return due
 }
 
+// waiting returns the packets behind a gap, in order.
+func (s *sequencer) waiting() (packets []*livekitpb.DataPacket) {
+	for _, number := range slices.Sorted(maps.Keys(s.early)) {
+		packets = append(packets, s.early[number])
+	}
+	return packets
+}
+
 // skip gives up on every gap, and returns what has waited behind them.
 func (s *sequencer) skip() (due []*livekitpb.DataPacket) {
-	for _, number := range slices.Sorted(maps.Keys(s.early)) {
-		due = append(due, s.release(number))
+	for _, packet := range s.waiting() {
+		due = append(due, s.release(packet.GetSequence()))
 	}
 	return due
 }

@@ -2,7 +2,7 @@
 //
 // For each client a gateway runs a call, which is to the room what one of our own clients would be: it has a session, follows
 // the feed, publishes, and fills slots. Media goes between the client and the room's owner, through a relay if the cluster has one.
-// DTLS is passed on to the gateway, so that data channels outlast workers. A call cannot move to another gateway: its client joins again.
+// DTLS is passed on to the gateway, so that data channels outlast workers. A call moves to whichever gateway its client resumes at.
 package rtc
 
 import (
@@ -40,6 +40,11 @@ type Config struct {
 	// Keys returns the token keys, of which the first signs.
 	Keys   func() []token.Key
 	Opener func(*http.Request) delegate.Opener
+	// Sealer encrypts under a key that all gateways have.
+	Sealer interface {
+		Seal(plain, context []byte) []byte
+		Open(sealed, context []byte) ([]byte, error)
+	}
 	// Version returns the cluster version that a room's shard is known to have committed.
 	Version func(room string) uint32
 	// Isolated reports that other gateways reach the store, and this one does not.
@@ -57,15 +62,16 @@ type Server struct {
 	refusals sync.Map
 
 	mu sync.Mutex
-	// calls is by the participant's sid.
+	// calls has the newest of those that are running for each participant's sid.
 	calls    map[string]*call
+	running  map[*call]bool
 	stopping bool
 }
 
 // NewServer makes the certificate that all of the gateway's calls use.
 func NewServer(cfg Config) (*Server, error) {
 	dtls, err := handshake.NewServer(func() func() { return func() {} })
-	return &Server{Config: cfg, dtls: dtls, noteLimit: rate.NewLimiter(notedRefusals, notedRefusals), calls: map[string]*call{}}, err
+	return &Server{Config: cfg, dtls: dtls, noteLimit: rate.NewLimiter(notedRefusals, notedRefusals), calls: map[string]*call{}, running: map[*call]bool{}}, err
 }
 
 // Register adds /rtc and what lies under it.
@@ -147,10 +153,12 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request) error {
 		}
 		return err
 	}
-	go s.run(c, s.accept(w, r))
+	sock := s.accept(w, r)
+	go s.run(c, func() { c.welcome(sock) })
 	return nil
 }
 
+// resume goes on with a call that is here, or else takes it over. A client whose call can be neither must join again.
 func (s *Server) resume(w http.ResponseWriter, r *http.Request, h *hello) {
 	sock := s.accept(w, r)
 	if sock == nil {
@@ -160,28 +168,43 @@ func (s *Server) resume(w http.ResponseWriter, r *http.Request, h *hello) {
 	c := s.calls[h.GetParticipantSid()]
 	s.mu.Unlock()
 	hers := c != nil && c.hello.claims.Subject == h.claims.Subject && c.hello.claims.Video.Room == h.claims.Video.Room
-	if !hers || !c.do(func() { c.resume(sock, h) }) {
-		resumes.WithLabelValues("elsewhere").Inc()
-		sock.send(rejoin(livekitpb.DisconnectReason_STATE_MISMATCH, "").message())
-		sock.close()
+	if hers && c.do(func() { c.resume(sock, h) }) {
+		resumes.WithLabelValues("here").Inc()
+		go c.listen(sock)
+		return
 	}
+	t, err := s.takeOver(r, h)
+	if err == nil {
+		go s.run(t.call, func() { t.begin(sock) })
+		return
+	}
+	resumes.WithLabelValues("lost").Inc()
+	if s.noteLimit.Allow() {
+		slog.Info("resume failed", "protocol", "livekit", "room", h.claims.Video.Room, "identity", h.claims.Subject, "why", err)
+	}
+	// With no word, a client tries again.
+	if !errors.Is(err, context.DeadlineExceeded) {
+		sock.send(rejoin(livekitpb.DisconnectReason_STATE_MISMATCH, "").message())
+	}
+	sock.close()
 }
 
-// run takes a nil socket if the client did not wait for its join.
-func (s *Server) run(c *call, sock *socket) {
+func (s *Server) run(c *call, begin func()) {
 	sid := c.meeting.ParticipantSID(c.self.GetId())
 	s.mu.Lock()
-	s.calls[sid] = c
+	s.calls[sid], s.running[c] = c, true
 	if s.stopping {
 		c.evict()
 	}
 	s.mu.Unlock()
 	calls.Inc()
-	c.run(sock)
-	calls.Dec()
+	c.run(begin)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.calls, sid)
+	delete(s.running, c)
+	if s.calls[sid] == c {
+		delete(s.calls, sid)
+	}
 }
 
 // Stop sends every client to another gateway, and returns once they have been told or ctx has ended.
@@ -190,7 +213,7 @@ func (s *Server) Stop(ctx context.Context) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.stopping = true
-		return slices.Collect(maps.Values(s.calls))
+		return slices.Collect(maps.Keys(s.running))
 	}
 	all := remaining()
 	for _, c := range all {

@@ -29,12 +29,11 @@ type stay struct {
 	socket *socket
 	ending *ending
 
-	// Once the client has left, the call goes on while reading counts connections with packets that have yet to commit.
-	left    bool
-	reading int
-	// listening ends when no more packets are awaited.
-	listening     context.Context
-	stopListening func()
+	// Once the client has left, the call goes on until its packets have committed.
+	left bool
+	// save sends the client a token with the call as it is now, and unsaved says that one is due.
+	save    func()
+	unsaved bool
 }
 
 // post has the call's goroutine run f, unless the call is over.
@@ -65,8 +64,8 @@ func (s *stay) await(done <-chan struct{}) bool {
 
 func (s *stay) after(wait time.Duration, f func()) { time.AfterFunc(wait, func() { s.post(f) }) }
 
-// has reports whether the cluster is known to have a feature of package version.
-func (s *stay) has(feature uint32) bool { return s.server.Version(s.meeting.Name) >= feature }
+// version returns the one that the cluster is known to have.
+func (s *stay) version() uint32 { return s.server.Version(s.meeting.Name) }
 
 func (s *stay) send(m *livekitpb.ToClient) { s.socket.send(m) }
 
@@ -78,14 +77,18 @@ type ending struct {
 	reason livekitpb.DisconnectReason
 	next   livekitpb.Leave_Next
 	why    string
+	// moved says that the stay goes on at another gateway, where the client is to resume.
+	moved bool
 }
 
+func moved(why string) *ending { return &ending{why: why, moved: true} }
+
 func stop(reason livekitpb.DisconnectReason, why string) *ending {
-	return &ending{reason, livekitpb.Leave_NEXT_STOP, why}
+	return &ending{reason: reason, next: livekitpb.Leave_NEXT_STOP, why: why}
 }
 
 func rejoin(reason livekitpb.DisconnectReason, why string) *ending {
-	return &ending{reason, livekitpb.Leave_NEXT_REJOIN, why}
+	return &ending{reason: reason, next: livekitpb.Leave_NEXT_REJOIN, why: why}
 }
 
 func (e *ending) message() *livekitpb.ToClient {

@@ -127,7 +127,7 @@ func (ss *subscriptions) renew() {
 }
 
 func (ss *subscriptions) reuseIfIgnored(s *slot) {
-	if ss.has(version.FreshSSRCs) {
+	if ss.version() >= version.FreshSSRCs {
 		return
 	}
 	ss.after(renewalWait, func() {
@@ -241,11 +241,18 @@ func (ss *subscriptions) catchUp() {
 	ss.renew()
 }
 
+// note takes what the room has done with a slot, whichever gateway has asked for that.
+func (ss *subscriptions) note(sub *signalpb.Subscription) {
+	if sub != nil && int(sub.Slot) < len(ss.slots) {
+		ss.slots[sub.Slot].playing, ss.slots[sub.Slot].layer = sub.Track, sub.Layer
+	}
+}
+
 func (ss *subscriptions) ask(s *slot, next *signalpb.Subscription) {
 	s.asking = true
 	ss.receiver.Request(&signalpb.Change{Kind: &signalpb.Change_Subscribe{Subscribe: next}}, func(_ *signalpb.Event, why *signalpb.Error) {
 		if why == nil {
-			s.playing, s.layer, s.asking = next.Track, next.Layer, false
+			s.asking = false
 			return
 		}
 		if t := ss.roster.Track(next.Track); t != nil && why.GetCode() == signalpb.Error_CODE_INVALID {

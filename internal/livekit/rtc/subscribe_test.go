@@ -83,7 +83,8 @@ func TestAClientWithNoSSRCLeftJoinsAgain(t *testing.T) {
 
 func TestAResumeRestartsICEWhereTheServerOffers(t *testing.T) {
 	b := newBench(t)
-	b.negotiator.down = &connection{stay: b.stay, session: b.session, changes: b.up.changes, keyed: true}
+	b.negotiator.down = b.newConnection(b.session, b.messages, true)
+	b.negotiator.down.keyed = true
 	t.Cleanup(func() { b.negotiator.down.close(true) })
 	var ufrags []string
 	answerAll := func() {

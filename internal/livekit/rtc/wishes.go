@@ -37,6 +37,8 @@ type wishes struct {
 	lists  int
 	// changed says that the decision may be out of date.
 	changed bool
+	// placed has the tracks that another gateway gave the client. It is to have only those until it says what it wants.
+	placed map[uint32]bool
 }
 
 // edit changes the wishes for some tracks, and returns the sids that name none.
@@ -77,6 +79,7 @@ func (w *wishes) adjust(m *livekitpb.TrackSettings) {
 
 // sync takes a resumed client's word for all that it has chosen.
 func (w *wishes) sync(m *livekitpb.Sync) {
+	w.placed = nil
 	for id, of := range w.byTrack {
 		of.contrary = false
 		if of.settings.GetDisabled() {
@@ -112,6 +115,9 @@ func (w *wishes) best(kind sdp.Kind, slots int) (tracks []*signalpb.Track) {
 	for _, t := range w.roster.Tracks {
 		of := w.byTrack[t.Id]
 		wanted := of.contrary != w.hello.GetSettings().GetAutoSubscribe() && !of.unplayable
+		if w.placed != nil {
+			wanted = w.placed[t.Id]
+		}
 		if wanted && kindOf(t) == kind && t.Participant != w.self.GetId() && w.self.GetGrants().GetSubscribe() {
 			tracks = append(tracks, t)
 		}

@@ -26,8 +26,8 @@ const (
 	timeout = 10 * time.Second
 	// flightInterval is the first wait before a flight is sent again; it doubles.
 	flightInterval = 200 * time.Millisecond
-	// These are in datagrams: during the handshake, and after it.
-	maxBacklog, maxDataBacklog = 32, 1024
+	// maxBacklog is in datagrams.
+	maxBacklog = 32
 	// maxInput bounds the bytes of a handshake, where a datagram counts as at least minDatagram,
 	// since pion parses all of them again for each. A client's flights take 2 to 4 KB, and are repeated.
 	maxInput, minDatagram = 64 << 10, 512
@@ -45,6 +45,8 @@ type Client struct {
 	// One of these is called at the end. The last flight has not been sent.
 	Agreed func(keys index.Material, lastFlight [][]byte)
 	Failed func(error)
+	// Lasting is for a client that has data channels, and is otherwise nil. It is called before Agreed.
+	Lasting func(RecordKeys)
 }
 
 // Session is a handshake in progress. Its methods do not block.
@@ -75,7 +77,7 @@ func NewServer(turn func() (end func())) (*Server, error) {
 	return &Server{Fingerprint: fingerprint[:], certificate: certificate, turn: turn}, nil
 }
 
-// handshake runs pion's DTLS, as a rule for just long enough to export the SRTP
+// handshake runs pion's DTLS for just long enough to export the
 // keys. It is the net.PacketConn that pion talks through.
 type handshake struct {
 	server *Server
@@ -85,10 +87,6 @@ type handshake struct {
 	// received belongs to the caller of Receive.
 	received int
 
-	// lasting says that the connection is kept after the handshake, and opened that it carries data.
-	lasting bool
-	opened  atomic.Bool
-
 	mu         sync.Mutex
 	conn       *dtls.Conn
 	lastFlight [][]byte
@@ -96,30 +94,16 @@ type handshake struct {
 }
 
 // Start runs a handshake on a goroutine of its own.
-func (s *Server) Start(client Client) Session { return s.start(client, false) }
-
-// Lasting is a Session whose connection goes on after the handshake, until it is cancelled.
-type Lasting interface {
-	Session
-	// Open follows Client.Agreed. It sends the last flight, and returns the connection.
-	Open() net.Conn
-}
-
-// StartLasting is Start for a client that has data channels.
-func (s *Server) StartLasting(client Client) Lasting { return s.start(client, true) }
-
-func (s *Server) start(client Client, lasting bool) *handshake {
+func (s *Server) Start(client Client) Session {
 	ctx, cancel := context.WithCancelCause(context.Background())
-	h := &handshake{server: s, client: client, input: packetio.NewBuffer(), cancel: cancel, lasting: lasting}
+	h := &handshake{server: s, client: client, input: packetio.NewBuffer(), cancel: cancel}
 	h.input.SetLimitCount(maxBacklog)
 	context.AfterFunc(ctx, h.closeConn)
 	go func() {
 		ctx, stop := context.WithTimeout(ctx, timeout)
 		defer stop()
 		keys, err := h.run(ctx, s.certificate)
-		if err != nil || !lasting {
-			h.closeConn()
-		}
+		h.closeConn()
 		h.passTurn(nil)
 		if err != nil {
 			client.Failed(cmp.Or(context.Cause(ctx), err))
@@ -136,7 +120,7 @@ func (s *Server) start(client Client, lasting bool) *handshake {
 // Receive drops a datagram if too many wait. The client will repeat it.
 func (h *handshake) Receive(datagram []byte) {
 	h.received += max(len(datagram), minDatagram)
-	if h.received > maxInput && !h.opened.Load() {
+	if h.received > maxInput {
 		h.cancel(errTooMuchInput)
 		return
 	}
@@ -144,17 +128,6 @@ func (h *handshake) Receive(datagram []byte) {
 }
 
 func (h *handshake) Cancel() { h.cancel(nil) }
-
-func (h *handshake) Open() net.Conn {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.opened.Store(true)
-	h.input.SetLimitCount(maxDataBacklog)
-	for _, datagram := range h.lastFlight {
-		h.client.Send(datagram)
-	}
-	return h.conn
-}
 
 func (h *handshake) closeConn() {
 	h.mu.Lock()
@@ -188,6 +161,13 @@ func (h *handshake) run(ctx context.Context, certificate tls.Certificate) (index
 	if err != nil {
 		return nil, err
 	}
+	if h.client.Lasting != nil {
+		keys, err := recordKeys(&state)
+		if err != nil {
+			return nil, err
+		}
+		h.client.Lasting(keys)
+	}
 	if h.client.Passive {
 		material = index.SwapSides(material)
 	}
@@ -199,13 +179,17 @@ func (h *handshake) open(certificate tls.Certificate) (*dtls.Conn, error) {
 	asClient := []dtls.ClientOption{dtls.WithInsecureSkipVerify(true)}
 	// STUN has proved the address already, so a cookie would only cost a round trip.
 	asServer := []dtls.ServerOption{dtls.WithClientAuth(dtls.RequireAnyClientCert), dtls.WithInsecureSkipVerifyHello(true)}
-	for _, option := range []dtls.Option{
+	options := []dtls.Option{
 		dtls.WithCertificates(certificate),
 		dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM, dtls.SRTP_AES128_CM_HMAC_SHA1_80),
 		dtls.WithExtendedMasterSecret(dtls.RequireExtendedMasterSecret),
 		dtls.WithVerifyPeerCertificate(h.verify),
 		dtls.WithFlightInterval(flightInterval),
-	} {
+	}
+	if h.client.Lasting != nil {
+		options = append(options, dtls.WithCipherSuites(dtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, dtls.TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256))
+	}
+	for _, option := range options {
 		asClient, asServer = append(asClient, option), append(asServer, option)
 	}
 	if h.client.Passive {
@@ -253,7 +237,7 @@ func (h *handshake) WriteTo(b []byte, _ net.Addr) (int, error) {
 	datagram, kind := bytes.Clone(b), protocol.ContentType(b[0])
 	switch {
 	case kind == protocol.ContentTypeAlert:
-	case !h.opened.Load() && (kind == protocol.ContentTypeChangeCipherSpec && !h.client.Passive || h.lastFlight != nil):
+	case kind == protocol.ContentTypeChangeCipherSpec && !h.client.Passive || h.lastFlight != nil:
 		h.lastFlight = append(h.lastFlight, datagram)
 	default:
 		h.client.Send(datagram)

@@ -29,6 +29,9 @@ func (x *feedIndex) add(position uint64, r *Record, left uint32) {
 		if r.Other != 0 {
 			x.lastPrivate[r.Other] = position
 		}
+		for _, id := range r.Also {
+			x.lastPrivate[id] = position //mutant:index-recipients
+		}
 	}
 	delete(x.lastPrivate, left)
 }

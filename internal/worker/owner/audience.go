@@ -220,7 +220,7 @@ func (a *audience) deliver(position uint64) {
 		return
 	}
 	to := slices.Clip(a.fullFeed)
-	for _, id := range slices.Compact([]uint32{r.Actor, r.Other}) {
+	for _, id := range append(slices.Compact([]uint32{r.Actor, r.Other}), r.Also...) {
 		if p := a.people[id]; p != nil && !p.grants().GetFullFeed() {
 			to = append(to, p.sessions...)
 		}
@@ -229,8 +229,15 @@ func (a *audience) deliver(position uint64) {
 	for _, s := range to {
 		a.heedLink(s.subscription, position-1)
 	}
+	unseen := func(s *Session) bool { return s.behind || !r.SeenBy(&s.person.reader, position) }
+	if len(r.Also) > 0 {
+		for _, together := range byGateway(slices.DeleteFunc(slices.Clone(to), unseen)) {
+			sendToAll(together, m, 0)
+		}
+		return
+	}
 	for _, s := range to {
-		if !s.behind && r.SeenBy(&s.person.reader, position) {
+		if !unseen(s) {
 			s.send(m)
 		}
 	}

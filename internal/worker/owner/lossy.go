@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -39,9 +40,9 @@ type lossy struct {
 }
 
 func (l *lossy) relay(from *person, message *signalpb.LossyMessage) {
-	to, recipients := l.people[message.To], len(l.people)-1
+	to, recipients := l.addressees(message), len(l.people)-1
 	if message.To != 0 {
-		recipients = 1
+		recipients = len(to)
 	}
 	senderRate, senderOver := from.lossyRate.with(1, room.LossyRate, room.LossyBurst, l.clock())
 	// Half of the room's burst is kept for those who have waited longest, so that all senders get a turn.
@@ -49,7 +50,7 @@ func (l *lossy) relay(from *person, message *signalpb.LossyMessage) {
 	burst += int(int64(burst) * int64(min(l.clock()-from.lossyPassed, time.Second)) / int64(time.Second))
 	deliveries, roomOver := l.deliveries.with(recipients, room.LossyDeliveries, burst, l.clock())
 	switch {
-	case !room.MaySend(from.grants()) || len(message.Topic)+len(message.Data) > room.MaxLossy || message.To != 0 && (to == nil || to.grants().GetHidden()):
+	case !room.MaySend(from.grants()) || len(message.Topic)+len(message.Data) > room.MaxLossy || message.To != 0 && to == nil:
 		lossyInvalid.Inc()
 	case senderOver > 0:
 		lossySenderRate.Inc()
@@ -61,8 +62,24 @@ func (l *lossy) relay(from *person, message *signalpb.LossyMessage) {
 	}
 }
 
-// send takes a nil recipient for everybody but the sender.
-func (l *lossy) send(message *signalpb.LossyMessage, to *person) {
+// addressees returns those of a message's recipients who can be reached.
+func (l *lossy) addressees(message *signalpb.LossyMessage) (to []*person) {
+	if message.To == 0 {
+		return nil
+	}
+	ids := append([]uint32{message.To}, message.AlsoTo[:min(len(message.AlsoTo), len(l.people))]...)
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		if p := l.people[id]; p != nil && !p.grants().GetHidden() {
+			to = append(to, p)
+		}
+	}
+	return to
+}
+
+// send takes no recipients for everybody but the sender.
+func (l *lossy) send(message *signalpb.LossyMessage, to []*person) {
+	message.AlsoTo = nil
 	m := l.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Lossy{Lossy: message}})
 	pass := func(g *Gateway, candidates []*Session) {
 		m.Sessions = m.Sessions[:0]
@@ -79,10 +96,13 @@ func (l *lossy) send(message *signalpb.LossyMessage, to *person) {
 			g.conn.SendFor(l.name, m, min(l.audience.crowdWait(), lossyWait))
 		}
 	}
-	if to != nil {
-		for i, s := range to.sessions {
-			pass(s.gateway, to.sessions[i:i+1])
+	for _, p := range to {
+		message.To = p.id
+		for i, s := range p.sessions {
+			pass(s.gateway, p.sessions[i:i+1])
 		}
+	}
+	if to != nil {
 		return
 	}
 	for _, sub := range l.audience.subscriptions {

@@ -46,6 +46,7 @@ type Owner struct {
 	attendance  *attendance
 	meeting     *meeting
 	lossy       *lossy
+	calls       *calls
 	requests    *requests
 	recorders   *recorders
 	movers      *movers
@@ -86,6 +87,7 @@ func New(host *Host, shard int, assign *clusterpb.Assign, prepared *Preparation)
 	o.views = &views{ownership: shared, journal: o.journal}
 	o.transports = &transports{ownership: shared, journal: o.journal, people: o.people, media: o.media}
 	o.attendance = &attendance{ownership: shared, journal: o.journal, people: o.people}
+	o.calls = &calls{ownership: shared, journal: o.journal, audience: o.audience}
 	o.lossy = &lossy{ownership: shared, audience: o.audience, people: o.people}
 	o.requests = &requests{ownership: shared, journal: o.journal, budget: &budget{ownership: shared}, meeting: o.meeting}
 	o.recorders = &recorders{ownership: shared, journal: o.journal, meeting: o.meeting, people: o.people}
@@ -258,6 +260,9 @@ func (o *Owner) fromClient(s *Session, m *clusterpb.ToWorker, waited uint64) {
 		return
 	}
 	defer o.intake.charge(p, o.clock())
+	if o.calls.hear(s, m) {
+		return
+	}
 	switch kind := m.Kind.(type) {
 	case *clusterpb.ToWorker_Request:
 		if o.phase == Running {

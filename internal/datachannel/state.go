@@ -1,0 +1,86 @@
+package datachannel
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/livekitpb"
+)
+
+// lead is how far a summary's ceilings lie ahead. An SSN has 16 bits, and a client follows a leap of under half of those.
+const lead = 1 << 14
+
+// Summary returns some dozens of bytes from which a successor can go on after a crash. That skips to ceilings that this process
+// has stayed below, and learns from the client's retransmissions how far it has been acknowledged.
+func (a *Association) Summary() *livekitpb.Association {
+	a.promised, a.changed = a.out.next(), false
+	ahead := uint32(lead)
+	if a.leaping { // Nothing has been sent yet, and the client could not follow a row of leaps at once.
+		ahead = 0
+	}
+	state := &livekitpb.Association{OwnTag: a.ownTag, PeerTag: a.packets.tag, NextTsn: a.promised + ahead, Received: a.in.received}
+	for _, c := range a.channels {
+		state.Channels = append(state.Channels, &channel{Stream: c.Stream, Label: c.Label, NextSsn: (c.NextSsn + ahead) & 0xffff})
+	}
+	return state
+}
+
+// Outgrown reports that another Summary is due.
+func (a *Association) Outgrown() bool { return a.changed || a.out.next()-a.promised > lead/4 }
+
+// Export returns the whole state, from which a successor goes on with no loss. The association must not be used afterwards.
+func (a *Association) Export() *livekitpb.Association {
+	state := &livekitpb.Association{
+		OwnTag: a.ownTag, PeerTag: a.packets.tag, Channels: a.channels, NextTsn: a.out.next(), Received: a.in.received,
+		Exact: true, Leaping: a.leaping, Seeking: a.in.seeking, Inherited: a.inherited, Incoming: slices.Clone(a.in.whole),
+	}
+	if a.in.partial != nil {
+		state.Incoming = append(state.Incoming, a.in.partial)
+	}
+	for _, tsn := range a.in.earlyTSNs() {
+		state.Incoming = append(state.Incoming, a.in.early[tsn])
+	}
+	for _, o := range a.out.queue {
+		state.Outgoing = append(state.Outgoing, o.chunk)
+	}
+	return state
+}
+
+// Restore goes on from what Summary or Export has returned.
+func Restore(cfg Config, state *livekitpb.Association) *Association {
+	state = proto.CloneOf(state)
+	a := New(cfg)
+	a.ownTag, a.packets.tag, a.channels, a.established, a.changed = state.OwnTag, state.PeerTag, state.Channels, true, true
+	if !state.Exact {
+		state.Leaping, state.Seeking, state.Inherited, state.Outgoing = true, true, true, []*chunk{{}}
+	}
+	a.leaping, a.inherited = state.Leaping, state.Inherited
+	a.in.received, a.in.seeking, a.in.urgent = state.Received, state.Seeking, true
+	for _, c := range state.Incoming {
+		if after(c.Tsn, state.Received) {
+			a.in.early[c.Tsn], a.in.bytes = c, a.in.bytes+cost(c)
+		} else {
+			a.in.keep(c)
+		}
+	}
+	a.out = newSender(state.NextTsn - uint32(len(state.Outgoing)))
+	for _, c := range state.Outgoing {
+		if len(c.Data) == 0 {
+			a.out.add(c, abandoned)
+		} else {
+			a.out.add(c, waiting)
+		}
+	}
+	return a
+}
+
+// skipped returns the streams and SSNs for a FORWARD TSN. Otherwise only unordered messages are abandoned, which have none.
+func (a *Association) skipped() (list []byte) {
+	if a.leaping {
+		for _, c := range a.channels {
+			list = be.AppendUint32(list, c.Stream<<16|(c.NextSsn-1)&0xffff)
+		}
+	}
+	return list
+}

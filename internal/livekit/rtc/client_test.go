@@ -1,0 +1,87 @@
+package rtc
+
+import (
+	"bytes"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/datachannel"
+	"github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/proto/livekitpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// dataClient is the client's end of the data channels. Once the handshake is over, the two ends are alike.
+type dataClient struct {
+	records           *datachannel.Records
+	channels          *datachannel.Association
+	inbound, outbound [][]byte
+	// deaf loses all that is sent to it.
+	deaf     bool
+	sequence uint32
+	got      []*livekitpb.DataPacket
+}
+
+// connect gives the call open channels.
+func (b *bench) connect() {
+	end := func(own, peer byte) (*datachannel.Records, *livekitpb.Association) {
+		records, err := datachannel.NewRecords(&livekitpb.Records{WriteKey: bytes.Repeat([]byte{own}, 20), ReadKey: bytes.Repeat([]byte{peer}, 20), Next: 1})
+		if err != nil {
+			b.Fatal(err)
+		}
+		channels := []*livekitpb.Association_Channel{{Label: reliableLabel}, {Stream: 2, Label: lossyLabel}}
+		return records, &livekitpb.Association{OwnTag: uint32(own), PeerTag: uint32(peer), NextTsn: 1, Exact: true, Channels: channels}
+	}
+	records, state := end(1, 2)
+	b.up.records, b.up.channels, b.up.described = records, datachannel.Restore(b.up.channelConfig(), state), &signalpb.Transport{}
+	c := new(dataClient)
+	c.records, state = end(2, 1)
+	c.channels = datachannel.Restore(datachannel.Config{
+		Lossy: lossyLabel, MaxMessage: maxPacket, ReceiveLossy: func([]byte) {},
+		Write: func(packet []byte) { c.outbound = append(c.outbound, c.records.Seal(packet)) },
+	}, state)
+	b.client = c
+}
+
+func (c *dataClient) send(packet *livekitpb.DataPacket) {
+	c.sequence++
+	packet.Sequence = c.sequence
+	c.channels.Send(reliableLabel, session.Encode(packet))
+}
+
+// carry passes datagrams both ways.
+func (b *bench) carry() {
+	c := b.client
+	if c.deaf {
+		c.inbound = nil
+	}
+	for _, datagram := range c.inbound {
+		packets, _ := c.records.Open(datagram)
+		for _, packet := range packets {
+			if err := c.channels.Receive(time.Now(), packet); err != nil {
+				b.Fatal(err)
+			}
+		}
+	}
+	for ; c.channels.Peek() != nil; c.channels.Pop() {
+		packet := new(livekitpb.DataPacket)
+		if err := proto.Unmarshal(c.channels.Peek(), packet); err != nil {
+			b.Fatal(err)
+		}
+		c.got = append(c.got, packet)
+	}
+	c.channels.Flush(time.Now(), true)
+	for _, datagram := range c.outbound {
+		b.queue(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Dtls{Dtls: datagram}})
+	}
+	c.inbound, c.outbound = nil, nil
+}
+
+// payloads joins those of the packets that have come.
+func (c *dataClient) payloads() (all string) {
+	for _, packet := range c.got {
+		all += string(packet.GetUser().GetPayload())
+	}
+	return all
+}

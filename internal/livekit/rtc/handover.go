@@ -1,0 +1,155 @@
+package rtc
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/gateway/delegate"
+	"github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/internal/sdp"
+	"github.com/lanternwork/lantern/internal/version"
+	"github.com/lanternwork/lantern/proto/livekitpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// This file describes a call to the next gateway, and takeover.go makes a call of that. The client's token always has a
+// summary, which is sent ahead of each description or track that changes it. A gateway that is asked gives the whole state.
+
+// handoverLinger is how long a call that has been given away waits for the question to be repeated.
+const handoverLinger = 3 * askInterval
+
+// handover is the answer that a call has given, if any.
+type handover struct {
+	asker  uint64
+	answer []byte
+}
+
+// movable reports whether another gateway could go on from here. None can in the middle of a handshake.
+func (c *call) movable() bool {
+	shaking := func(conn *connection) bool { return conn.described != nil && !conn.channels.Established() }
+	return c.version() >= version.MovingCalls && c.down.channels.Established() && !slices.ContainsFunc(c.connections(), shaking) && !c.left
+}
+
+func sealContext(room, identity string) []byte { return []byte("call\x00" + room + "\x00" + identity) }
+
+// sealedSummary returns nil for a call that cannot move.
+func (c *call) sealedSummary() []byte {
+	summary := c.describe(false)
+	c.deliveries.saved = summary.Connections[0].Resume.Position
+	if !c.movable() {
+		return nil
+	}
+	return c.server.Sealer.Seal(session.Encode(summary), sealContext(c.meeting.Name, c.self.GetIdentity()))
+}
+
+func (c *call) describe(whole bool) *livekitpb.Call {
+	n := c.negotiator
+	state := &livekitpb.Call{
+		Committed: c.messages.outbox.decided, Serial: c.publications.serial, Restricted: c.publications.restricted,
+		Offers: n.offers, AutoSubscribe: c.hello.GetSettings().GetAutoSubscribe(),
+	}
+	for _, conn := range c.connections() {
+		state.Connections = append(state.Connections, conn.describe(whole))
+	}
+	state.Connections[0].Resume.Position = c.deliveries.before(c.deliveries.sent, c.deliveries.held)
+	if whole {
+		state.Committed, state.Connections[0].Resume.Position = c.messages.order.last, max(c.deliveries.before(c.deliveries.held), c.deliveries.had)
+	}
+	if n.last != nil {
+		state.Answers, state.ClientUfrag = n.last.Earlier()+1, n.last.Ufrag
+	}
+	for _, kind := range n.kinds {
+		state.VideoSections = append(state.VideoSections, kind == sdp.Video)
+	}
+	for _, p := range c.publications.all {
+		state.Publications = append(state.Publications, &livekitpb.Publication{
+			Add: p.add, Serial: p.serial, Mid: p.track.Mid, Muted: p.track.Muted, Ended: p.ended, Silenced: p.silenced, Published: p.track.Id != 0,
+		})
+	}
+	for i, s := range c.subscriptions.slots {
+		if s.track != 0 {
+			state.Placements = append(state.Placements, &livekitpb.Placement{Slot: uint32(i), Track: s.track, Ssrc: s.ssrc, Mid: s.mid})
+		}
+	}
+	return state
+}
+
+func (c *connection) describe(whole bool) *livekitpb.PeerConnection {
+	state := &livekitpb.PeerConnection{Resume: c.session.ResumptionAt(c.session.Position())}
+	if !c.channels.Established() {
+		return state
+	}
+	state.Fingerprint, state.ClientFingerprint, state.Ufrag = c.fingerprint, c.described.GetFingerprint(), c.endpoint.Ufrag
+	state.Records, state.Association = c.records.State(whole), c.channels.Summary()
+	if whole {
+		state.Association = c.channels.Export()
+	}
+	for _, address := range c.endpoint.UDP {
+		state.Addresses = append(state.Addresses, address.String())
+	}
+	return state
+}
+
+// handOver gives the call to a gateway that asks for it, and ends it here.
+func (c *call) handOver(encoded []byte) {
+	// The feed would not show the next gateway whether such a packet has committed. The question will be repeated.
+	unnumbered := func(l *letter) bool {
+		return l.packet.GetKind() == livekitpb.DataPacket_RELIABLE && l.packet.GetSequence() == 0
+	}
+	asker, outbox := askerOf(encoded), c.messages.outbox
+	if asker == 0 || !c.movable() || slices.ContainsFunc(outbox.letters[:min(outbox.asked, len(outbox.letters))], unnumbered) {
+		return
+	}
+	answer := &livekitpb.Handover{Asker: asker, Call: c.describe(true), Updates: c.profile.open}
+	for _, conn := range c.connections() {
+		answer.Stays = append(answer.Stays, c.recalled(conn))
+	}
+	for _, packet := range slices.Concat(c.messages.inherited, outbox.packets(), c.messages.order.waiting()) {
+		answer.Packets = append(answer.Packets, session.Encode(packet))
+	}
+	c.handover = handover{asker, session.Encode(answer)}
+	c.session.SendHandover(c.handover.answer)
+	c.end(moved("another gateway has asked for the call"))
+}
+
+// askerOf returns 0 for what is no question.
+func askerOf(encoded []byte) uint64 {
+	m := new(livekitpb.Handover)
+	if proto.Unmarshal(encoded, m) != nil || m.Call != nil {
+		return 0
+	}
+	return m.Asker
+}
+
+// recalled stands in for the owner's answer, which needs the store.
+func (c *call) recalled(conn *connection) *signalpb.Recalled {
+	has := &signalpb.Recalled{Transport: conn.described, Counter: conn.session.NextCounter(), Roster: &signalpb.Roster{Position: conn.session.Position()}}
+	if conn == c.up {
+		has.Roster, has.Self = c.roster.At(c.meeting.Life, conn.session.Position()), c.self
+	}
+	for i, s := range c.subscriptions.slots {
+		if conn == c.down && s.playing != 0 {
+			has.Subscriptions = append(has.Subscriptions, &signalpb.Subscription{Slot: uint32(i), Track: s.playing, Layer: s.layer})
+		}
+	}
+	return has
+}
+
+// linger repeats the answer for as long as the question is repeated, since a handoff of the room may have dropped it.
+func (h handover) linger(d *delegate.Delegate) {
+	if h.answer == nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	quiet := time.AfterFunc(handoverLinger, cancel)
+	for m, err := d.Next(ctx); err == nil; m, err = d.Next(ctx) {
+		if askerOf(m.GetHandover()) == h.asker || m.GetAttached() != nil {
+			quiet.Reset(handoverLinger)
+			d.SendHandover(h.answer)
+		}
+	}
+}

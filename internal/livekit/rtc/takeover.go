@@ -1,0 +1,354 @@
+package rtc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/netip"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/datachannel"
+	"github.com/lanternwork/lantern/internal/gateway/delegate"
+	"github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/internal/livekit/model"
+	"github.com/lanternwork/lantern/internal/media/speaker"
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/sdp"
+	"github.com/lanternwork/lantern/proto/livekitpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const (
+	// askInterval is how often the last gateway is asked for the call. The owner is asked for the stay every recallInterval.
+	askInterval, recallInterval = 200 * time.Millisecond, time.Second
+	// The last gateway has slowWait to answer. If it has no session it has absentWait, since it may only be following a handoff.
+	slowWait, absentWait = 2 * time.Second, 300 * time.Millisecond
+	// takeoverTimeout is under the 15 s for which clients wait for the answer to a resume.
+	takeoverTimeout = 10 * time.Second
+	// syncWait is how long a client has to say what it wants, and what it has had.
+	syncWait = time.Second
+)
+
+// takeover makes a call of what its client's token, its last gateway and the room's owner have.
+type takeover struct {
+	hello *hello
+	// state is the token's, until the last gateway has answered.
+	state    *livekitpb.Call
+	asker    uint64
+	handover *livekitpb.Handover
+	// stays has one for each connection.
+	stays []*takenStay
+	call  *call
+}
+
+// takenStay is the session of one connection, before there is a call.
+type takenStay struct {
+	session *delegate.Delegate
+	// heard has all that the session has brought, and has is what the room has of the stay.
+	heard []*signalpb.ServerMessage
+	has   *signalpb.Recalled
+}
+
+func (s *Server) takeOver(r *http.Request, h *hello) (*takeover, error) {
+	t := &takeover{hello: h, state: new(livekitpb.Call), asker: rand.Uint64() | 1}
+	plain, err := s.Sealer.Open(h.claims.Call, sealContext(h.claims.Video.Room, h.claims.Subject))
+	if err != nil || proto.Unmarshal(plain, t.state) != nil || len(t.state.Connections) == 0 {
+		return nil, errors.New("the token has no call that can move")
+	}
+	own := t.state.Connections[0].Resume
+	if h.GetParticipantSid() != (model.Meeting{Name: own.GetRoom(), Life: own.GetLife()}).ParticipantSID(own.GetParticipant()) {
+		return nil, errors.New("the token is that of another stay")
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), takeoverTimeout)
+	defer cancel()
+	err = t.attach(ctx, s.Opener(r))
+	if err == nil {
+		err = t.gather(ctx)
+	}
+	if err == nil {
+		err = t.build(s)
+	}
+	if err != nil {
+		for _, taken := range t.stays {
+			taken.session.Close()
+		}
+	}
+	return t, err
+}
+
+func (t *takeover) attach(ctx context.Context, open delegate.Opener) error {
+	// The owner must hear of the SSRCs that the client knows, in case the log has missed them.
+	ssrcs := make([]uint32, speaker.TalkerSlots+room.MaxVideoSlots+room.MaxAudioSlots)
+	for _, p := range t.state.Placements {
+		ssrcs[speaker.TalkerSlots+p.Slot] = p.Ssrc
+	}
+	t.state.Connections[len(t.state.Connections)-1].Resume.Ssrcs = ssrcs
+	for _, conn := range t.state.Connections {
+		d, err := delegate.Resume(ctx, open, proto.CloneOf(conn.Resume))
+		if err != nil {
+			return err
+		}
+		t.stays = append(t.stays, &takenStay{session: d})
+	}
+	return nil
+}
+
+// gather returns once the last gateway has answered, or has had its time and the owner has answered in its place.
+func (t *takeover) gather(ctx context.Context) error {
+	main, last, question := t.stays[0], t.stays[len(t.stays)-1], session.Encode(&livekitpb.Handover{Asker: t.asker})
+	began, ticks := time.Now(), time.NewTicker(askInterval/2)
+	defer ticks.Stop()
+	var asked, recalled time.Time
+	for {
+		ready, epoch := true, main.session.Epoch()
+		for _, taken := range t.stays {
+			if err := t.poll(taken); err != nil {
+				return err
+			}
+			ready = ready && taken.has != nil && taken.session.Position() >= taken.has.GetRoster().GetPosition()
+		}
+		if main.session.Epoch() != epoch { // The last gateway must find the new owner too.
+			began, asked, recalled = time.Now(), time.Time{}, time.Time{}
+		}
+		wait := slowWait
+		if main.has.GetSessions() == 1 {
+			wait = absentWait
+		}
+		if ready && (t.handover != nil || time.Since(began) >= wait) {
+			return nil
+		}
+		if t.handover == nil && time.Since(asked) >= askInterval {
+			asked = time.Now()
+			main.session.SendHandover(question)
+		}
+		if !ready && time.Since(recalled) >= recallInterval {
+			recalled = time.Now()
+			for _, taken := range t.stays {
+				taken.session.Recall()
+			}
+		}
+		select {
+		case <-main.session.Ready():
+		case <-last.session.Ready():
+		case <-ticks.C:
+		case <-ctx.Done():
+			return fmt.Errorf("neither the last gateway nor the owner has answered: %w", ctx.Err())
+		}
+	}
+}
+
+func (t *takeover) poll(taken *takenStay) error {
+	for {
+		m, err := taken.session.Poll()
+		answer := new(livekitpb.Handover)
+		switch {
+		case m == nil:
+			return err
+		case m.GetRecalled() != nil:
+			if t.handover == nil {
+				taken.has = m.GetRecalled()
+			}
+		case m.GetHandover() == nil:
+			taken.heard = append(taken.heard, m)
+		case proto.Unmarshal(m.GetHandover(), answer) == nil && answer.Asker == t.asker && len(answer.Stays) == len(t.stays):
+			t.handover = answer
+			for i, has := range answer.Stays {
+				t.stays[i].has = has
+			}
+		}
+	}
+}
+
+func (t *takeover) build(s *Server) error {
+	main, last, summary := t.stays[0], t.stays[len(t.stays)-1], t.state
+	if t.handover != nil {
+		t.state = t.handover.Call
+	}
+	t.hello.twoConnections, t.hello.Settings = main != last, &livekitpb.Hello_Settings{AutoSubscribe: t.state.AutoSubscribe}
+	c := newCall(s, t.hello, main.session, last.session, main.has)
+	t.call = c
+	for i, conn := range c.connections() {
+		if err := conn.restore(t.state.Connections[i], t.stays[i].has); err != nil {
+			c.cancel()
+			return err
+		}
+	}
+	c.negotiator.restore(t.state)
+	c.publications.restore(t.state)
+	c.subscriptions.restore(t.state, last.has.GetSubscriptions())
+	c.messages.fencing, c.messages.order.last, c.messages.outbox.decided = true, t.state.Committed, summary.Committed
+	for _, encoded := range t.handover.GetPackets() {
+		c.messages.inherited = append(c.messages.inherited, parsePacket(encoded, livekitpb.DataPacket_RELIABLE))
+	}
+	t.restoreDeliveries(summary.Connections[0].Resume.Position)
+	return nil
+}
+
+// restoreDeliveries takes the position from which the feed is being read.
+func (t *takeover) restoreDeliveries(from uint64) {
+	ds := t.call.deliveries
+	ds.floor, ds.had = from, t.state.Connections[0].Resume.Position
+	switch {
+	case t.handover != nil:
+		if ds.had > from { // What SCTP has in hand came after the token's position.
+			ds.sent = []parcel{{position: from + 1, receipt: ds.to.channels.Receipt()}}
+		}
+	case t.hello.GetClient().GetSdk() == goSDK: // It neither says what it has had, nor drops a copy.
+		ds.had = t.stays[0].has.GetRoster().GetPosition()
+	default:
+		ds.inheriting, ds.waits = true, time.Now().Add(syncWait)
+	}
+}
+
+// begin is the first thing that the call's goroutine does.
+func (t *takeover) begin(sock *socket) {
+	c := t.call
+	resumes.WithLabelValues(map[bool]string{true: "handed_over", false: "rebuilt"}[t.handover != nil]).Inc()
+	t.replay()
+	if c.down != c.up {
+		c.down.fence(func() {})
+	}
+	c.up.fence(func() {
+		c.messages.fenced()
+		c.publications.reconcile()
+		for _, m := range t.handover.GetUpdates() {
+			c.profile.update(m)
+		}
+	})
+	c.after(syncWait, func() { c.subscriptions.placed, c.subscriptions.changed = nil, true })
+	c.resume(sock, t.hello)
+}
+
+// replay takes what the sessions have brought so far. The roster already shows the earlier events.
+func (t *takeover) replay() {
+	c := t.call
+	var past []*signalpb.Event
+	for i, taken := range t.stays {
+		for _, m := range taken.heard {
+			feed := m.GetFeed()
+			for len(feed.GetEvents()) > 0 && feed.Events[0].Position <= taken.has.GetRoster().GetPosition() {
+				if i == 0 {
+					past = append(past, feed.Events[0])
+				}
+				feed.Events = feed.Events[1:]
+			}
+		}
+	}
+	for _, event := range past {
+		if event.GetActor() == c.self.GetId() {
+			c.messages.noteCommitted(event.GetMessage())
+		}
+	}
+	c.recap(c.self.GetId(), past)
+	for i, conn := range c.connections() {
+		conn.fromRoom(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Attached{Attached: conn.session.First()}})
+		for _, m := range t.stays[i].heard {
+			c.take(conn, m)
+		}
+	}
+}
+
+func (c *connection) restore(state *livekitpb.PeerConnection, has *signalpb.Recalled) (err error) {
+	c.session.Outrank(has.GetCounter())
+	if state.Association == nil {
+		return nil
+	}
+	c.fingerprint, c.keyed, c.channels = state.Fingerprint, true, datachannel.Restore(c.channelConfig(), state.Association)
+	c.described = proto.CloneOf(has.GetTransport())
+	c.described.Fingerprint = state.ClientFingerprint
+	c.endpoint = c.present()
+	if c.endpoint.Ufrag != state.Ufrag {
+		c.endpoint.Ufrag, c.endpoint.UDP = state.Ufrag, nil
+		for _, text := range state.Addresses {
+			address, _ := netip.ParseAddrPort(text) // A gateway has written it.
+			c.endpoint.UDP = append(c.endpoint.UDP, address)
+		}
+	}
+	c.records, err = datachannel.NewRecords(state.Records)
+	return err
+}
+
+// fence calls done once no request of an earlier gateway's can commit. It asks for the numbers that this one may not have logged.
+func (c *connection) fence(done func()) {
+	change := &signalpb.Change{Kind: &signalpb.Change_Extend{Extend: cmp.Or(c.described, &signalpb.Transport{})}}
+	c.unnumbered++
+	c.changes.add(func() *signalpb.Change { return change }, func(*signalpb.Event, *signalpb.Error) {
+		c.unnumbered--
+		c.post(done) // By then the feed's earlier events have been taken.
+	})
+}
+
+func (n *negotiator) restore(state *livekitpb.Call) {
+	if n.up.described != nil {
+		n.last = sdp.Resumed(n.up.described, state.ClientUfrag, state.Answers)
+	}
+	n.offers = state.Offers
+	for i, video := range state.VideoSections {
+		kind := map[bool]sdp.Kind{true: sdp.Video, false: sdp.Audio}[video]
+		if i == 0 {
+			kind = sdp.Data
+		}
+		n.kinds = append(n.kinds, kind)
+	}
+}
+
+// restore keeps a track muted if either the room or the last gateway had it so. A client that differs says so again.
+func (ps *publications) restore(state *livekitpb.Call) {
+	ps.serial, ps.restricted = state.Serial, state.Restricted
+	for _, saved := range state.Publications {
+		p := ps.add(saved.Add, saved.Serial)
+		p.ended, p.silenced, p.watched, p.track.Muted = saved.Ended, saved.Silenced, saved.Published, saved.Muted
+		switch i := slices.IndexFunc(ps.roster.Tracks, func(t *signalpb.Track) bool { return ps.owns(t) && ps.meeting.TrackSID(t) == p.sid }); {
+		case i >= 0:
+			p.track = proto.CloneOf(ps.roster.Tracks[i])
+			p.silenced = p.silenced || p.track.Muted && !saved.Muted
+			p.track.Muted = p.track.Muted || saved.Muted
+		case saved.Published || saved.Ended:
+			p.ended, p.track.Mid = true, saved.Mid
+		}
+		// Any other gets its section again from the client's next offer, and is published then.
+	}
+}
+
+func (ps *publications) owns(t *signalpb.Track) bool { return t.Participant == ps.self.GetId() }
+
+// reconcile asks for what an earlier gateway meant to, and did not get committed.
+func (ps *publications) reconcile() {
+	for _, t := range ps.roster.Tracks {
+		if !ps.owns(t) {
+			continue
+		}
+		if p := ps.withID(t.Id); p == nil || p.ended {
+			ps.unpublish(&publication{track: t})
+		} else if p.track.Muted && !t.Muted {
+			ps.askToMute(p)
+		}
+	}
+}
+
+func (ss *subscriptions) restore(state *livekitpb.Call, playing []*signalpb.Subscription) {
+	// Any SSRC may have been announced before, and the last description may not have arrived.
+	ss.placements, ss.known, ss.placed = 1, 1, map[uint32]bool{}
+	for i := range ss.slots {
+		ss.slots[i].ssrc = ss.ssrc(i)
+	}
+	for _, sub := range playing {
+		ss.note(sub)
+	}
+	for _, p := range state.Placements {
+		s, of := &ss.slots[p.Slot], wish{contrary: !state.AutoSubscribe}
+		s.track, s.ssrc, s.mid, ss.placed[p.Track] = p.Track, p.Ssrc, p.Mid, true
+		if s.playing == s.track && s.ssrc == ss.ssrc(int(p.Slot)) {
+			of.settings = &livekitpb.TrackSettings{Quality: livekitpb.VideoQuality(s.layer)}
+		} else {
+			s.since = ss.placements + 1
+		}
+		ss.byTrack[p.Track] = of
+	}
+}

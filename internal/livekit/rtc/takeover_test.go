@@ -1,0 +1,202 @@
+package rtc
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/lanternwork/lantern/internal/gateway/delegate"
+	"github.com/lanternwork/lantern/internal/livekit/access"
+	"github.com/lanternwork/lantern/internal/version"
+	"github.com/lanternwork/lantern/proto/livekitpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// lastToken returns the claims of the newest token that the client has been sent.
+func (b *bench) lastToken() (claims access.Claims) {
+	for _, m := range b.told() {
+		if m.GetToken() == "" {
+			continue
+		}
+		if _, _, err := jwt.NewParser().ParseUnverified(m.GetToken(), &claims); err != nil {
+			b.Fatal(err)
+		}
+	}
+	return claims
+}
+
+// resumesElsewhere has another gateway take the call over with a token. Meanwhile plays the room and the last gateway, once it has asked them.
+func (b *bench) resumesElsewhere(claims access.Claims, meanwhile func(next *bench)) *bench {
+	next, server, taken := &bench{TB: b.TB, client: b.client}, serverAt(version.Current), make(chan *takeover)
+	server.Opener = func(*http.Request) delegate.Opener { return next.open }
+	go func() {
+		t, err := server.takeOver(nil, &hello{Hello: &livekitpb.Hello{ParticipantSid: b.meeting.ParticipantSID(3)}, claims: claims})
+		if err != nil {
+			b.Error(err)
+		}
+		taken <- t
+	}()
+	synctest.Wait()
+	meanwhile(next)
+	t := <-taken
+	next.call = t.call
+	b.Cleanup(next.cancel)
+	t.begin(newSocket())
+	next.settle()
+	return next
+}
+
+func (b *bench) hears(format string, args ...any) {
+	b.queue(parse(&signalpb.ServerMessage{}, fmt.Sprintf(format, args...)))
+}
+
+// asksOf passes a successor's question on, and brings the answer back.
+func (b *bench) asksOf(last *bench) {
+	last.queue(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Handover{Handover: b.answered[0]}})
+	last.settle()
+	b.hears(`feed{last:%d}`, last.position)
+	b.position = last.position
+	b.queue(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Handover{Handover: last.answered[0]}})
+}
+
+// recalls gives the owner's answer, with some more tracks.
+func (b *bench) recalls(tracks string) {
+	b.hears(`feed{last:%d}`, b.position)
+	b.hears(`recalled{sessions:1 counter:7 transport{} %s}`, strings.Replace(benchRoster, "position:10", fmt.Sprint("position:", b.position, " ", tracks), 1))
+}
+
+func (b *bench) commitMessages() (all string) {
+	for _, change := range b.commit() {
+		all += string(change.GetMessage().GetData())
+	}
+	return all
+}
+
+func TestAHandoverCommitsEachAcknowledgedPacketOnce(t *testing.T) {
+	onBench(t, func(b *bench) {
+		claims := b.lastToken()
+		b.sends("abc")
+		b.pass(time.Second) // They are acknowledged, and have yet to commit.
+		next := b.resumesElsewhere(claims, func(next *bench) { next.asksOf(b) })
+		if b.ending == nil || !b.ending.moved {
+			t.Fatalf("the first call's end is %v", b.ending)
+		}
+		next.sends("d")
+		// The first gateway's first request gets in before the fence.
+		next.roomSays(fmt.Sprintf(`feed{events{actor:3 counter:%d message{data:"a" sequence:1}}}`, b.requests[0].Counter))
+		if next.requests[0].Counter <= b.requests[2].Counter+1<<31 || len(next.requests) != 1 {
+			t.Fatalf("before its fence has committed, the successor asks for %v", next.requests)
+		}
+		if got := next.commitMessages(); got != "bcd" {
+			t.Errorf("the successor commits %q", got)
+		}
+	})
+}
+
+func TestAHandoverDeliversEachPacketOnce(t *testing.T) {
+	onBench(t, func(b *bench) {
+		claims := b.lastToken()
+		const feed = `feed{events{actor:1 message{data:"%s"}}}`
+		b.roomSays(fmt.Sprintf(feed, "a"))
+		b.pass(time.Second)
+		b.client.deaf = true
+		b.roomSays(fmt.Sprintf(feed, "b"))
+		b.pass(time.Second)
+		b.client.deaf = false
+		next := b.resumesElsewhere(claims, func(next *bench) {
+			for _, data := range []string{"a", "b"} {
+				next.hears(feed, data)
+			}
+			next.asksOf(b)
+			next.hears(feed, "c")
+		})
+		next.pass(time.Second)
+		if got := b.client.payloads(); got != "abc" {
+			t.Errorf("the client gets %q", got)
+		}
+	})
+}
+
+func TestAfterACrashNoPacketIsLostOrRepeated(t *testing.T) {
+	onBench(t, func(b *bench) {
+		claims := b.lastToken()
+		const servers = `feed{events{message{data:"x"}}}`
+		b.roomSays(servers)
+		b.sends("ab") // The first commits, and the crash comes before either is acknowledged.
+		b.client.inbound = nil
+		next := b.resumesElsewhere(claims, func(next *bench) {
+			next.hears(servers)
+			next.hears(`feed{events{actor:3 counter:1 message{data:"a" sequence:1}} events{actor:1 message{data:"y"}}}`)
+			next.recalls("")
+		})
+		marker := b.client.got[len(b.client.got)-1]
+		next.clientSays(fmt.Sprintf(`sync{received{sequence:%d}}`, marker.Sequence))
+		committed := next.commitMessages()
+		next.pass(5 * time.Second)
+		committed += next.commitMessages()
+		if got := b.client.payloads(); committed != "b" || got != "xy" || marker.ParticipantSid == "" {
+			t.Errorf("the successor commits %q, and the client gets %q", committed, got)
+		}
+	})
+}
+
+func TestARebuiltCallKeepsItsTracksAndAModeratorsMute(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.clientSays(`add_track{cid:"x" type:VIDEO source:SCREEN_SHARE}`)
+		b.clientSays(`add_track{cid:"y" source:MICROPHONE}`)
+		b.takes(offerOf(t, "firefox"))
+		b.commit()
+		claims, microphone := b.lastToken(), b.publications.all[1].sid
+		// Meanwhile her screen has been ended, and her microphone muted.
+		next := b.resumesElsewhere(claims, func(next *bench) {
+			next.recalls(`tracks{id:9 participant:3 mid:"7" source:SOURCE_MICROPHONE codec:CODEC_OPUS muted:true layers{} attributes{key:"livekit.serial" value:"2"}}`)
+		})
+		var ended, muted string
+		for _, m := range next.told() {
+			ended, muted = ended+m.GetTrackEnded().GetSid(), muted+m.GetMute().GetSid()
+		}
+		if ended != b.publications.all[0].sid || muted != microphone {
+			t.Errorf("the client is told to end %q, and to mute %q", ended, muted)
+		}
+		next.takes(offerOf(t, "firefox"))
+		next.takes(offerOf(t, "firefox"))
+		for _, change := range next.commit() {
+			if change.GetPublish() != nil || change.GetUnpublish() != nil || change.GetMute() != nil {
+				t.Errorf("the successor asks for %v", change)
+			}
+		}
+		if next.subscriptions.slots[0].ssrc != b.subscriptions.slots[0].ssrc || next.subscriptions.slots[0].playing != 2 {
+			t.Errorf("Bob's camera has moved to %+v", next.subscriptions.slots[0])
+		}
+	})
+}
+
+func TestAGatewayThatWakesToASuccessorLetsHerStay(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.roomSays(fmt.Sprintf(`feed{events{actor:3 counter:%d reconnected{extended:true}}}`, 1<<32+5))
+		if b.ending == nil || !b.ending.moved {
+			t.Errorf("the call's end is %v", b.ending)
+		}
+	})
+}
+
+func TestACallOutlastsItsSocketWhileItsChannelsAnswer(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.socket = nil
+		for _, deaf := range []bool{false, true} {
+			b.client.deaf = deaf
+			for range 2 * resumeTicks {
+				b.tick()
+				b.pass(20 * time.Millisecond)
+			}
+			if ended := b.ending != nil; ended != deaf {
+				t.Fatalf("the client is deaf: %v, and the call's end is %v", deaf, b.ending)
+			}
+		}
+	})
+}

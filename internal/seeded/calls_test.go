@@ -1,0 +1,66 @@
+//go:build !race
+
+package seeded
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+func (s *deskSession) sendDTLS(m *clusterpb.Dtls) {
+	s.link.Send(&clusterpb.ToWorker{Session: s.id, Kind: &clusterpb.ToWorker_Dtls{Dtls: m}})
+	s.d.w.Run(30 * ms)
+}
+
+func TestAMessageReachesEachOfItsRecipientsAndNobodyElse(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		ada, bob, cy, di, eve := d.joinTethered("ada"), d.join(d.pass("bob")), d.join(d.pass("cy")), d.join(d.pass("di")), d.join(d.pass("eve"))
+		const several = `message{topic:"%s" to_identities:["di", "ada", "nobody", "cy", "bob", "cy"]}`
+		cy.hangUp()
+		di.hangUp()
+		expect(t, "a message for several", ada.ask(fmt.Sprintf(several, "a")), 0)
+		expect(t, "one for nobody", ada.ask(`message{to_identities:["nobody", "ada"]}`), signalpb.Error_CODE_NOT_FOUND)
+		expect(t, "one with ids", ada.ask(fmt.Sprintf(`message{also_to:%d}`, eve.attached.Participant)), signalpb.Error_CODE_INVALID)
+		expect(t, "at once, and after a resume", fmt.Sprint(ada.heard(), bob.heard(), cy.resume().heard(), eve.heard()), "[a] [a] [a] []")
+		d.move((*Worker).Kill)
+		expect(t, "from the next owner", fmt.Sprint(di.resume().heard(), eve.resume().heard()), "[a] []")
+	})
+}
+
+func TestALossyMessageForSeveralCountsOnce(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		ada, bob, cy, di := d.join(d.pass("ada")), d.join(d.pass("bob")), d.join(d.pass("cy")), d.join(d.pass("di"))
+		for range room.LossyBurst {
+			ada.sendLossy(&signalpb.LossyMessage{To: 99, AlsoTo: []uint32{cy.attached.Participant, bob.attached.Participant, cy.attached.Participant}})
+		}
+		d.w.Run(20 * ms)
+		expect(t, "their counts", fmt.Sprint(len(bob.lossy), len(cy.lossy), len(di.lossy)), fmt.Sprint(room.LossyBurst, room.LossyBurst, 0))
+		expect(t, "the recipients that Cy sees", fmt.Sprint(cy.lossy[0].To, cy.lossy[0].AlsoTo), fmt.Sprint(cy.attached.Participant, []uint32{}))
+	})
+}
+
+func TestAGatewayThatHasLostACallChangesNothing(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		first, bob := d.joinTethered("ada"), d.join(d.pass("bob"))
+		first.ask(`message{topic:"a"}`)
+		next := first.resume()
+		next.sendDTLS(&clusterpb.Dtls{Kind: &clusterpb.Dtls_Handover{Handover: []byte("question")}})
+		expect(t, "who hears the question", fmt.Sprint(len(first.ofCalls), len(next.ofCalls), len(bob.ofCalls)), "1 0 0")
+		next.sendDTLS(&clusterpb.Dtls{Kind: &clusterpb.Dtls_Recall{Recall: true}})
+		recalled := next.ofCalls[0].GetRecalled()
+		expect(t, "what the owner recalls", fmt.Sprint(recalled.Counter, recalled.Sessions, len(recalled.Roster.Participants)), "1 2 2")
+		expect(t, "the feed has come as far", next.position, recalled.Roster.Position)
+
+		next.counter = 1 << 32
+		next.ask(`extend{}`)
+		first.submit(changeOf(`message{topic:"late"}`))
+		first.submit(changeOf(`leave{}`))
+		expect(t, "the successor's message", next.ask(`message{topic:"b"}`), 0)
+		expect(t, "what Bob hears", fmt.Sprint(bob.heard()), "[a b]")
+		expect(t, "the first gateway is hung up on", first.closed != nil, true)
+	})
+}

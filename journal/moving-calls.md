@@ -1,0 +1,60 @@
+# A LiveKit client's call moves between gateways
+
+## The problem
+
+A call lived in one gateway, with its DTLS and SCTP. So a resume at any other gateway, a gateway's upgrade and its crash each made the client join again.
+Four people had 4 to 7 rejoins in one release. Others saw them leave, open RPCs and streams failed, and a change of network lost up to a third of the reliable packets ([bugs 2213 and 2041](bugs/2213-a-resume-worked-at-one-gateway.md)).
+
+## The options
+
+Only the last was built. The figures of the second are from an earlier trial with a bare server, and the rest is from reading the SDKs for JavaScript, Rust, Go, Swift, Android and Flutter.
+
+| Option | For | Against |
+| --- | --- | --- |
+| Pass the resumed WebSocket on to the gateway that has the call | No state moves | It does nothing for a stop or a crash. The tunnel through the owner would need its own retransmission across handoffs |
+| A new handshake under a new certificate, as LiveKit's server does | Every layer starts afresh, on libraries | New SRTP keys, so media stops for about 200 ms. The 6 or 7 messages in between were lost, and Firefox got nothing through |
+| Keep DTLS, and restart SCTP | Media never stops, and pion can do both | A restart drops what is in flight, and `livekit-client` keeps no copy of what it has handed to SCTP. A live call would first have to fall quiet, which a phone that has just changed its network cannot. It would still need the first option |
+| **Keep DTLS and SCTP** | The client notices nothing but a resume, whatever its stack. One mechanism serves a roam, a stop, a crash and a freeze | No library gives SCTP's state away, so the data path is our own: about 900 lines |
+
+**A wrong guess,** in [the first design](livekit.md): that the state had to be resumed at a record number which the log makes unique. A TLS 1.2 GCM record carries its nonce, apart from its number. Each gateway counts nonces from a random start,
+so a state may be resumed any number of times, in a store outage or after a lost log. Record numbers matter only to the client's replay window, and that is what shuts a woken gateway out.
+
+## The design
+
+The client's token carries a sealed summary of the call: the stay's secret, the record keys, SCTP's tags and ceilings, her tracks, her slots and her position in the feed. It is sent ahead of each description that changes it.
+The gateway that gets a resume opens a session with it, and asks the last gateway for the call, through the owner.
+
+| | The last gateway answers | It does not |
+| --- | --- | --- |
+| The roster and subscriptions | Come with the answer, so this works in a store outage | Come from the owner |
+| SCTP toward the client | Goes on exactly | Skips to the summary's ceilings by a FORWARD TSN |
+| SCTP from the client | Goes on exactly, with half-received messages | Waits for a packet with the next number, or for a retransmission, to learn where it is |
+| Her packets | Those that had not committed are handed over | Her SCTP repeats them, because a packet is acknowledged only once it has committed, or after 150 ms |
+| Packets for her | Go on from an exact position | Are read again from the summary's position. Each has its log position as its number, so her SDK drops copies and reports the last |
+
+The successor's request counters leap by 2^32, and its first request changes nothing. Once that has committed, the room takes all of the old gateway's requests for decided, and the feed has shown which of her packets got in. So the log has no new kind of entry.
+
+**Why not acknowledge only what has committed, always?** That would make a crash lose nothing. But a message can be larger than the client's congestion window, and would then never become whole. And without gap reports, each loss would cost a timeout.
+
+**What failed.** The first version asked for a resume as soon as its gateway began to stop. The Go and Rust SDKs resume within a millisecond, the balancer had not noticed the stop, and they join again after one failed attempt.
+So a stopping gateway now waits 1.5 s, and still prepares the token with which a rejoin can fetch what it misses. After a crash only a balancer that retries can help.
+
+The successor at first took any chunk that came twice for the client's oldest open one. pion probes with its newest, so older ones were acknowledged unseen. A repeat now counts only if a later chunk has come too.
+
+## What a crash can still lose
+
+- Packets that had been acknowledged and had not committed: those of a store outage or of a burst of over eight, and the start of a large message. An SDK that still has them repeats them.
+- The Go SDK neither drops copies nor reports what it has had. It gets nothing from between the crash and its resume, which seemed better than copies.
+- A client that never gets the successor's token, and resumes a second time with the old one, joins again. Its first SACK shows that it is beyond the ceilings.
+
+## Results
+
+Chromium, behind HAProxy and a relay, on four cores:
+
+| Case | Before | After |
+| --- | --- | --- |
+| Three gateways are upgraded under four people | 4 to 7 rejoins, and gaps of 0.9 to 1.2 s | No rejoin, 49 ms of sound (40 at rest), none of 1,665 packets lost |
+| They are killed | A rejoin each | No rejoin, 64 ms, none of 1,251 lost |
+| An RPC and a text stream through an upgrade | Both failed | Both whole |
+| A new address | 4 rejoins of 4, 77 packets lost | None of 3, none of 741 lost |
+| 7 s without a network | 3 of 3, 141 lost | None of 2, none of 732 lost |
