@@ -100,6 +100,8 @@ type simTransport struct {
 	answered, keyed  bool
 	// deaf drops all that comes, and ignoresSTUN just that.
 	deaf, ignoresSTUN bool
+	// silent drops all that it sends.
+	silent bool
 	// cutOffFrom is a worker that no datagram passes to or from, or nil.
 	cutOffFrom        *Worker
 	checked, reported time.Duration
@@ -184,7 +186,7 @@ func (t *simTransport) follow(route *signalpb.Route, seamless bool) {
 }
 
 func (t *simTransport) send(to netip.AddrPort, datagram []byte) {
-	if w := t.c.w; w.sockets[to].of != t.cutOffFrom {
+	if w := t.c.w; w.sockets[to].of != t.cutOffFrom && !t.silent {
 		w.datagram(func() { w.sockets[to].arrive(udp.Datagram{Data: datagram, From: t.address}) })
 	}
 }

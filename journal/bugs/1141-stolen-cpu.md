@@ -13,3 +13,6 @@
 
 **Still open.** A worker that does not run forwards nothing, so each stall is a gap ([632](632-stolen-time-and-full-links.md)).
 A first stall of over 70 ms still costs a takeover, for which `TestAWorkerIsNotFailedForItsFirstShortStall` keeps its mark.
+
+**No fix is possible for that one without a longer gap.** For its first 150 ms, a worker that stalls for 150 ms sends just what a dead one does: nothing. Any rule that spares it must wait as long for the dead one, which adds 80 ms to every silent failure's gap.
+We keep the quick verdict.

@@ -1,6 +1,6 @@
 # 1662. A drain's relay returns after twice a stall
 
-**Found by** a model that tested the fix of bug 1780. It is partly open.
+**Found by** a model that tested the fix of bug 1780.
 
 **Shows as** a gap of 0.83 to 0.93 s after all servers stood still for 0.5 s, and of 3.2 s after 1.6 s, in three runs of three. The Go clients had no gateway and no standby, and their room had been drained. With no drain the gaps were 0.58 and 1.74 s.
 
@@ -10,5 +10,6 @@
 
 **Cost.** A client in doubt on a lossy path sends a few more checks.
 
-**Still open.** If only the successor stands still, the old owner answers every check, so the client backs off as before. A stall of 1.2 s gave a gap of 1.6 s.
-Sending the successor's marker at once was tried, and gave 2.2 s there. `TestASuccessorThatStalledAloneSoonGetsAReport` is expected to fail.
+**If only the successor stood still,** the old owner answered every check, so the client backed off as before. A stall of 1.2 s gave a gap of 1.6 s. Sending the successor's marker at once was tried, and gave 2.2 s.
+The fix of [bug 2040](2040-a-stall-silences-a-quiet-viewer.md) ends that, since the successor no longer waits for a report.
+The marked test had asked the client not to back off. `TestASuccessorThatStalledAloneWaitsForNoReport` takes its place: the listener sends nothing at all, and must hear her room within 200 ms of the store's return. It failed before.

@@ -1,4 +1,4 @@
-# 2040. Two tests wanted media that a stalled worker may not send
+# 2040. A stall silenced a quiet viewer
 
 **Found by** models that ran the end-to-end tests while 30% of the CPU was stolen.
 
@@ -19,4 +19,18 @@ A drain is void only if a worker has logged 300 ms or more, and a core was stopp
 In that test alone, a frame of sound may now fill its own hole behind up to 25 others. A repeat, a wrong timestamp or another epoch still fails.
 
 **Both changes to the tests were undone.** The viewer's test let sound come up to 25 frames out of order, and both played a round again after a stall, so they were not as strict as before.
-The two tests stand as they were, and can still fail when the host stops a worker for over 300 ms.
+The two tests stand as they were.
+
+## The fix
+
+A worker that wakes asks the store in place of its clients. Each partition with somebody silenced logs a checkpoint, empty if need be. Only the room's owner can commit one, so its commit shows that the room was not taken during the stall, and everybody is sent to again.
+A checkpoint from before the stall does not count, though its answer may come afterwards.
+
+| Other options | Why not |
+| --- | --- |
+| Send each client an ICE check | It is a packet for each person where this is an entry for each room. An ICE-lite worker has no credentials for a check, and a client that has moved still answers one |
+| Trust a relay's answer | A relay that is cut off knows no better |
+
+In a store outage a worker still waits to hear from each client.
+
+**Tests.** In `TestAWorkerThatStalledAndKeptItsRoomSendsToASilentListener` she heard nothing before. `TestOnlyACheckpointFromAfterAStallEndsTheSilence` fails if any commit counts. That rule has no mutant, since we found no schedule in which the simulated store's answer waited out the pause.

@@ -30,6 +30,8 @@ type Member struct {
 	room *Room
 	// live says that the member can be reached, and listens that it hears all of the loudest talkers.
 	live, listens bool
+	// silenced says that only a stall of this worker keeps it from being live.
+	silenced bool
 	// resumes is its transport's ResumesMedia.
 	resumes   bool
 	id        uint32
@@ -250,10 +252,13 @@ func (m *Member) GuessRoundTrip(bound time.Duration) {
 // Hear notes proof that the member is at the other end of its path.
 func (m *Member) Hear(now time.Duration) {
 	m.heard = now
-	if m.live {
-		return
+	if !m.live {
+		m.revive(now)
 	}
-	m.live = true
+}
+
+func (m *Member) revive(now time.Duration) {
+	m.live, m.silenced = true, false
 	m.wake(now)
 	if m.connected == 0 {
 		m.connected = now
@@ -274,7 +279,7 @@ func (m *Member) Hear(now time.Duration) {
 }
 
 func (m *Member) lose() {
-	m.live = false
+	m.live, m.silenced = false, false
 	for s := range m.slots.media() {
 		s.stop()
 	}

@@ -239,11 +239,28 @@ func (r *Room) Due() time.Duration {
 // Quiet reports that no member has lately sent or been sent any media or feedback.
 func (r *Room) Quiet(now time.Duration) bool { return now-r.active > quietAfter }
 
-// Silence stops all sending to each member until it is heard from again. A
+// Silence stops all sending to each member until it is heard from again, or until Reinstate. A
 // worker that was stalled may have been replaced without knowing it.
 func (r *Room) Silence() {
 	for _, m := range r.members {
+		silenced := m.silenced || m.live
 		m.lose()
+		m.silenced = silenced
+	}
+}
+
+// Silenced reports whether Silence has left any member waiting.
+func (r *Room) Silenced() bool {
+	return slices.ContainsFunc(r.members, func(m *Member) bool { return m.silenced })
+}
+
+// Reinstate ends a Silence, once the log has shown that this owner was not replaced. It lengthens nobody's consent.
+func (r *Room) Reinstate(now time.Duration) {
+	for _, m := range r.members {
+		if m.silenced && now-m.heard <= consentTimeout {
+			m.revive(now)
+		}
+		m.silenced = false
 	}
 }
 

@@ -47,6 +47,8 @@ type partition struct {
 	loop     *Loop
 	input    *input
 	commands []command
+	// checkpointedAfter is what stall was at the last checkpoint.
+	checkpointedAfter time.Duration
 	// clock is the worker's, stall the end of the last one that it has dealt with, and ticked the last tick.
 	clock, stall, ticked time.Duration
 	// traffic is what totals has yet to be told of.
@@ -151,7 +153,7 @@ func (part *partition) tick() {
 	}
 	if part.checkpointOwed && part.mayCheckpoint() {
 		part.checkpointOwed = false
-		part.propose(part.media.Checkpoint(now))
+		part.propose(part.checkpoint(now))
 	}
 	if now >= part.overdueDue && part.media.TakeOverdue() {
 		part.overdueDue = now + overdueInterval
@@ -188,6 +190,7 @@ func (part *partition) mayCheckpoint() bool {
 func (part *partition) propose(checkpoint *logpb.Checkpoint) {
 	if checkpoint != nil {
 		part.checkpointing.Store(true)
+		part.checkpointedAfter = part.stall
 		part.Owner.Notify(Checkpoint{checkpoint, part.handle})
 	}
 }
@@ -199,12 +202,13 @@ func (part *partition) commit(checkpoint *logpb.Checkpoint) {
 			p.member.Commit(progress)
 		}
 	}
+	part.reinstate()
 }
 
 // due returns when the partition next needs a tick, unless something comes for it first.
 func (part *partition) due() time.Duration {
 	switch {
-	case len(part.pathSwitch) > 0:
+	case len(part.pathSwitch) > 0, part.checkpointOwed && part.mayCheckpoint():
 		return part.now()
 	case part.media.Quiet(part.now()):
 		return min(part.media.Due(), part.checkpointDue)

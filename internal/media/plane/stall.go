@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 const (
@@ -63,7 +65,7 @@ func (l *Loop) advance() {
 	}
 }
 
-// catchUp gives a partition its loop's time. After a stall it waits to hear from each client afresh.
+// catchUp gives a partition its loop's time. After a stall it waits to hear from each client afresh, or for a checkpoint to commit.
 func (part *partition) catchUp() {
 	part.clock = part.loop.now
 	if part.stall >= part.loop.stall {
@@ -72,9 +74,26 @@ func (part *partition) catchUp() {
 	part.stall = part.loop.stall
 	part.media.Silence()
 	part.media.NoteStall(part.now())
+	part.checkpointOwed = part.checkpointOwed || part.media.Silenced()
 	part.dropPathSwitches()
 	part.toPrevious.stall = part.stall //mutant:stale-to-previous
 	if part.cut {
 		part.toNext.stall = part.stall //mutant:stale-to-next
+	}
+}
+
+// checkpoint returns what the log should be told, or nil. After a stall even an empty one is of use, since only a room's owner can commit.
+func (part *partition) checkpoint(now time.Duration) *logpb.Checkpoint {
+	checkpoint := part.media.Checkpoint(now)
+	if checkpoint == nil && part.media.Silenced() {
+		return &logpb.Checkpoint{}
+	}
+	return checkpoint
+}
+
+// reinstate follows the commit of a checkpoint. One that was made before the last stall proves nothing.
+func (part *partition) reinstate() {
+	if part.checkpointedAfter == part.stall && !part.cut {
+		part.media.Reinstate(part.now())
 	}
 }
