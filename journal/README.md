@@ -95,6 +95,7 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 - [The admin API under real use](admin-api.md)
 - [A key for each customer](app-keys.md)
 - [Counting bytes through crashes](usage.md)
+- [Backups](backups.md)
 - [Roles, the waiting room and hidden participants](roles.md)
 - [Quality, one person's story, and recording](support.md)
 - [Recording: finding a recorder, fencing a woken one, and keeping sound in step](recording.md)

@@ -23,6 +23,7 @@ A room's tallies share one entry, so at most 20,000 entries a second are added f
 
 - **The estimate was the successor's to make.** A model that reviewed the design showed that a worker which dies at the start of an hour's outage would then be billed for the hour, and that two crashes could cover the same time.
   The estimate is now part of replaying the claim. It ends when the old owner was last heard, and clears the rates. A drain needs none, and one that fails is followed by a crash's claim.
+- **"Last heard" was the new leader's word** ([2512](bugs/2512-an-outage-was-billed.md)).
 - **Loops told the owner only every 4 kB.** Each owner then lost that remainder, which was 14% of a thin stream of 100 kB on real processes. They now also tell it when they note that the client was heard, every 100 ms. The same test then missed by 0 to 2%, or 2 kB at most.
 - **The least error worth a write was 20 kB.** That left a talker 3.6% out. It is 4 kB now, which cost a steady camera 5 more writes.
 - A LiveKit client with two peer connections receives as a hidden participant, which its app is never told of. Those bytes are counted as hers.

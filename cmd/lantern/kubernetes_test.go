@@ -231,6 +231,23 @@ func TestTheHelmChart(t *testing.T) {
 			t.Errorf("an upgrade founds a store: %t, %v", founds, err)
 		}
 	})
+	t.Run("each scheduled backup makes a new file", func(t *testing.T) {
+		settings := []string{"backup.schedule=17 * * * *", "backup.gateway=https://meet.example", "backup.bucket.url=s3://safe/lantern", "backup.bucket.endpoint=https://s3.example"}
+		var job struct {
+			Spec struct {
+				JobTemplate workload `yaml:"jobTemplate"`
+			}
+		}
+		_, manifest, _ := bytes.Cut(helm("template", settings...), []byte("kind: CronJob\n"))
+		if err := yaml.Unmarshal(manifest, &job); err != nil {
+			t.Fatal(err)
+		}
+		var line commandLine
+		_, err := kong.Must(&line).Parse(job.Spec.JobTemplate.Spec.Template.Spec.Containers[0].Args)
+		if err != nil || line.Backup.To != "s3://safe/lantern/" || line.Backup.checkPlace(line.Backup.To) != nil {
+			t.Errorf("the job runs %+v, %v", line.Backup, err)
+		}
+	})
 	t.Run("an autoscaler alone sets the number of workers", func(t *testing.T) {
 		fixed, scaled := workloads(t, helm("template")), workloads(t, helm("template", "worker.autoscaling.prometheus=http://prometheus:9090"))
 		if _, scales := fixed["ScaledObject/worker"]; scales || fixed["Deployment/worker"].Spec.Replicas != 3 {

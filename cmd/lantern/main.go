@@ -72,6 +72,8 @@ type commandLine struct {
 
 	Init    initCommand    `cmd:"" section:"store" help:"Found a new store on nodes that are all up and empty."`
 	Shards  shardsCommand  `cmd:"" help:"Change the list of store shards."`
+	Backup  backupCommand  `cmd:"" help:"Copy saved rooms and removals to a file or a bucket, under calls."`
+	Restore restoreCommand `cmd:"" help:"Bring back from a backup what the store has lost. It replaces nothing newer."`
 	Upgrade upgradeCommand `cmd:"" help:"Finish an upgrade."`
 	Recover recoverCommand `cmd:"" section:"store" help:"Let a store with no quorum go on without disks that are gone for good."`
 	Version versionCommand `cmd:"" help:"Print the version."`

@@ -29,6 +29,11 @@ type storageFlags struct {
 	Storage string `required:"" placeholder:"DIR|s3://BUCKET/PREFIX" help:"Where recordings go. All of a cluster's recorders must share it."`
 	FFmpeg  string `name:"ffmpeg" default:"ffmpeg" nonempty:"" placeholder:"PROGRAM" help:"Version 5.1 or later, with libx264. The format tracks needs none."`
 
+	bucketFlags `embed:""`
+}
+
+// bucketFlags say how to reach a place that begins with s3://.
+type bucketFlags struct {
 	S3Endpoint    string `name:"s3-endpoint" placeholder:"URL" help:"The bucket's server, such as https://s3.eu-west-1.amazonaws.com."`
 	S3Region      string `name:"s3-region" placeholder:"REGION" help:"The bucket's region. By default the endpoint's name, or else its server, says."`
 	S3Credentials string `name:"s3-credentials" placeholder:"FILE" help:"Holds the access key, as ~/.aws/credentials does. The default is AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
@@ -54,22 +59,31 @@ func (c *recorderCommand) check() error {
 }
 
 func (c *storageFlags) checkStorage() error {
-	switch endpoint, bucket := webURL(c.S3Endpoint), strings.HasPrefix(c.Storage, "s3://"); {
-	case bucket && (endpoint == nil || strings.Trim(endpoint.Path, "/") != ""):
-		return errors.New("a bucket needs --s3-endpoint, as http://HOST or https://HOST")
-	case !bucket && (strings.Contains(c.Storage, "://") || c.S3Endpoint+c.S3Region+c.S3Credentials != ""):
-		return errors.New("--storage must be s3://BUCKET/PREFIX, or else a folder with no --s3 flags")
+	if err := c.checkPlace(c.Storage); err != nil {
+		return fmt.Errorf("--storage: %w", err)
 	}
 	return checkGiven("--storage", c.Storage)
 }
 
-func (c *storageFlags) storage() (storage.Storage, error) {
-	place, isBucket := strings.CutPrefix(c.Storage, "s3://")
+func (c *storageFlags) storage() (storage.Storage, error) { return c.open(c.Storage) }
+
+func (f *bucketFlags) checkPlace(place string) error {
+	switch endpoint, bucket := webURL(f.S3Endpoint), strings.HasPrefix(place, "s3://"); {
+	case bucket && (endpoint == nil || strings.Trim(endpoint.Path, "/") != ""):
+		return errors.New("a bucket needs --s3-endpoint, as http://HOST or https://HOST")
+	case !bucket && (strings.Contains(place, "://") || f.S3Endpoint+f.S3Region+f.S3Credentials != ""):
+		return errors.New("it must be s3://BUCKET/PREFIX, or else a folder with no --s3 flags")
+	}
+	return nil
+}
+
+func (f *bucketFlags) open(place string) (storage.Storage, error) {
+	place, isBucket := strings.CutPrefix(place, "s3://")
 	if !isBucket {
-		folder, err := filepath.Abs(c.Storage)
+		folder, err := filepath.Abs(place)
 		return storage.Folder(folder), err
 	}
-	cfg := storage.BucketConfig{Endpoint: webURL(c.S3Endpoint), Region: c.S3Region, CredentialsFile: c.S3Credentials}
+	cfg := storage.BucketConfig{Endpoint: webURL(f.S3Endpoint), Region: f.S3Region, CredentialsFile: f.S3Credentials}
 	cfg.Bucket, cfg.Prefix, _ = strings.Cut(place, "/")
 	return storage.NewBucket(cfg)
 }

@@ -315,3 +315,10 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Somebody reads more logs or lists from {{ $labels.instance }} than its budget allows."
+
+      # Gateways forget a backup when they restart, so this looks back through their history.
+      - alert: LanternBackupIsOld
+        expr: time() - (max(max_over_time(lantern_gateway_last_backup_timestamp_seconds[15d])) > 0) > 26 * 3600
+        labels: {severity: ticket}
+        annotations:
+          summary: "No backup has been stored for over 26 hours."

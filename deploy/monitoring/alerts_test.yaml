@@ -335,3 +335,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, instance: w1}
             exp_annotations: {summary: The machine of w1 drops what it is to send.}
+
+  - name: a backup is old a day after the last, though its gateway has restarted
+    interval: 1h
+    input_series:
+      - {series: 'lantern_gateway_last_backup_timestamp_seconds{instance="g1"}', values: 0x30 108000 0x30}
+    alert_rule_test:
+      - {eval_time: 29h, alertname: LanternBackupIsOld, exp_alerts: []}
+      - {eval_time: 55h, alertname: LanternBackupIsOld, exp_alerts: []}
+      - eval_time: 57h
+        alertname: LanternBackupIsOld
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: No backup has been stored for over 26 hours.

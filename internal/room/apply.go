@@ -115,6 +115,8 @@ func (s *State) applyDetail(entry *logpb.Entry) {
 		s.ApplyArrived(detail.Arrived)
 	case *logpb.Entry_Tallies:
 		s.applyTallies(detail.Tallies)
+	case *logpb.Entry_Restored:
+		s.ApplyRestored(detail.Restored.Removals)
 	case *logpb.Entry_PlacesLapsed:
 		s.ApplyLapse()
 	case *logpb.Entry_LapsedThroughUs:

@@ -178,7 +178,25 @@ func withContents(outcome *signalpb.Event, command *clusterpb.Command) *signalpb
 // together, and the last is the outcome. Afford may turn that one into a rejection, which then stands alone.
 // Every refusal is logged, so that each later copy and repeat of the command gets the same.
 func (s *State) Decide(command *clusterpb.Command, afford func([]*logpb.Entry)) []*logpb.Entry {
-	var entries []*logpb.Entry
+	entries := s.entriesOfCommand(command)
+	last := entries[len(entries)-1]
+	afford(entries)
+	refusal := last.Event.GetRejected()
+	if refusal == nil {
+		return entries
+	}
+	last.Command = command.Id //mutant:log-not-found
+	if refusal.RetryAfterMs > 0 && command.Digest != 0 {
+		// It is the fate of this attempt's copies, and leaves the key free for the next.
+		last.Command, last.Digest = command.Attempt, 0
+	}
+	return []*logpb.Entry{last}
+}
+
+func (s *State) entriesOfCommand(command *clusterpb.Command) (entries []*logpb.Entry) {
+	if command.Restore != nil {
+		return s.restore(command)
+	}
 	last := s.Command(command)
 	if (command.Metadata != nil || command.RestId != 0) && last.Event.GetRejected() == nil {
 		entries = append(entries, last)
@@ -192,18 +210,7 @@ func (s *State) Decide(command *clusterpb.Command, afford func([]*logpb.Entry)) 
 		}
 		last = s.carryOut(rest, target{meeting: true})
 	}
-	entries = append(entries, last)
-	afford(entries)
-	refusal := last.Event.GetRejected()
-	if refusal == nil {
-		return entries
-	}
-	last.Command = command.Id //mutant:log-not-found
-	if refusal.RetryAfterMs > 0 && command.Digest != 0 {
-		// It is the fate of this attempt's copies, and leaves the key free for the next.
-		last.Command, last.Digest = command.Attempt, 0
-	}
-	return []*logpb.Entry{last}
+	return append(entries, last)
 }
 
 // Command returns the entry that decides an admin command's change.

@@ -24,14 +24,11 @@ func (s *State) countHandoff(m *logpb.Member, claim *logpb.Claim) {
 		m.Drains++
 	default:
 		m.Crashes++
-		m.Tally = summary.AfterCrash(m.Tally, lastRanMs(claim))
+		m.Tally = summary.AfterCrash(m.Tally, s.lastRanUs(claim)/1000)
 	}
 }
 
-// lastRanMs returns when the owner that a claim replaces was last known to run, or 0.
-func lastRanMs(claim *logpb.Claim) int64 {
-	if claim.SilenceUs == 0 {
-		return 0
-	}
-	return (claim.TimeUs - int64(claim.SilenceUs)) / 1000
+// lastRanUs returns a time until which the owner that a claim replaces surely ran, or 0.
+func (s *State) lastRanUs(claim *logpb.Claim) int64 {
+	return min(s.crashedUs(claim), claim.TimeUs-int64(claim.OutageUs))
 }

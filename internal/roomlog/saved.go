@@ -56,8 +56,10 @@ func (p pageRooms) all() iter.Seq[SavedRoom] {
 }
 
 func (p pageRooms) count() (rooms int) {
-	for range p.all() {
-		rooms++
+	for room := range p.all() {
+		if !room.isTombstone() {
+			rooms++
+		}
 	}
 	return rooms
 }
@@ -114,7 +116,7 @@ func (t *Table) Saved(name string) (SavedRoom, bool) {
 
 // SavedOn yields the saved rooms of a page.
 func (t *Table) SavedOn(number uint16) iter.Seq[SavedRoom] {
-	return t.saved.pages[keyOfPage(number)].rooms.all()
+	return t.saved.pages[keyOfPage(number)].rooms.without(SavedRoom.isTombstone).all()
 }
 
 // SavedCount returns the number of saved rooms, with or without a log.
@@ -149,8 +151,19 @@ func (d *PendingBatch) Saved(name string) (SavedRoom, bool) { return d.page(page
 
 // Save replaces a room's saved settings, and keeps them for SavedFor from now.
 func (d *PendingBatch) Save(name string, settings []byte) {
-	key, others := d.pageWithout(name)
-	d.putPage(key, others.with(SavedRoom{[]byte(name), d.expiry(), settings}))
+	d.SaveAll([]SavedRoom{{[]byte(name), d.expiry(), settings}})
+}
+
+// SaveAll replaces some saved rooms. Neighbours that share a page share one write of it.
+func (d *PendingBatch) SaveAll(rooms []SavedRoom) {
+	for len(rooms) > 0 {
+		key := pageOf(string(rooms[0].Name))
+		page := d.page(key)
+		for ; len(rooms) > 0 && pageOf(string(rooms[0].Name)) == key; rooms = rooms[1:] {
+			page = page.without(func(room SavedRoom) bool { return bytes.Equal(room.Name, rooms[0].Name) }).with(rooms[0])
+		}
+		d.putPage(key, page)
+	}
 }
 
 // expiry is that of a room which is used now.
@@ -159,11 +172,9 @@ func (d *PendingBatch) expiry() uint64 {
 }
 
 // Unsave deletes a room's saved settings.
-func (d *PendingBatch) Unsave(name string) { d.putPage(d.pageWithout(name)) }
-
-func (d *PendingBatch) pageWithout(name string) (pageKey, pageRooms) {
+func (d *PendingBatch) Unsave(name string) {
 	key := pageOf(name)
-	return key, d.page(key).without(func(room SavedRoom) bool { return string(room.Name) == name })
+	d.putPage(key, d.page(key).without(func(room SavedRoom) bool { return string(room.Name) == name }))
 }
 
 // rewritePage copies a page into this batch, without the rooms that have expired.

@@ -47,6 +47,10 @@ var unitMutants = []struct {
 	{"a shard waits for word of an added one", "store/lead", "TestAShardThatRestartsWithItsWorkersAwaitsAnAddedOne", edits{mutate.False("awaits-reminder")}},
 	{"an added shard reminds a restored one", "e2e", "TestAnAddedShardRemindsARestoredOneOfItself", edits{mutate.Skip("orphan-reminds")}},
 	{"a restored shard's old copy is not listed", "gateway", "TestASavedRoomThatTwoShardsHaveIsListedOnce", edits{mutate.False("listed-once")}},
+	{"a restore spares newer settings", "store/lead", "TestAShardThatKeptItsDisksTakesOnlySettingsThatAreNewerThanItsOwn", edits{mutate.False("restore-spares-newer")}},
+	{"a restore spares a room that was deleted after the loss", "../cmd/lantern", "TestRunbookRestoreFromABackup", edits{mutate.False("restore-spares-deleted")}},
+	{"a restore brings back only what was lost", "store/lead", "TestAShardThatKeptItsDisksTakesOnlySettingsThatAreNewerThanItsOwn", edits{mutate.False("restore-needs-loss")}},
+	{"a restore spares a log that has outlived the loss", "../cmd/lantern", "TestRunbookRestoreFromABackup", edits{mutate.False("restore-spares-old-log")}},
 	{"a server tells of an upgrade that it hears of late", "../cmd/lantern", "TestAShardThatIsFoundedAgainAfterAPowerCutTakesAnothersVersion", edits{mutate.Skip("late-upgrading")}},
 
 	// DTLS that ends in a gateway.

@@ -29,7 +29,7 @@ func (r *route) mark(c *call) *clusterpb.ToStore {
 
 func changesSomething(m *clusterpb.ToStore) bool {
 	switch m.GetKind().(type) {
-	case *clusterpb.ToStore_Drain, *clusterpb.ToStore_FinishUpgrade, *clusterpb.ToStore_SealShard, *clusterpb.ToStore_StartList:
+	case *clusterpb.ToStore_Drain, *clusterpb.ToStore_FinishUpgrade, *clusterpb.ToStore_SealShard, *clusterpb.ToStore_StartList, *clusterpb.ToStore_RestoreRooms:
 		return true
 	}
 	return m.GetLocate().GetCreate()

@@ -192,7 +192,7 @@ func (l *links) read(p *peer) error {
 			queue = &l.greetings
 		case *clusterpb.ToStore_Prepared, *clusterpb.ToStore_Reload, *clusterpb.ToStore_ReadHistory, *clusterpb.ToStore_LoadReport, *clusterpb.ToStore_Vacancy:
 			allowed = role == credentials.Worker
-		case *clusterpb.ToStore_ReachReport, *clusterpb.ToStore_Yield:
+		case *clusterpb.ToStore_ReachReport, *clusterpb.ToStore_Yield, *clusterpb.ToStore_RestoreRooms:
 			allowed = role == credentials.Gateway
 		case *clusterpb.ToStore_Drain, *clusterpb.ToStore_FinishUpgrade:
 			allowed = role != credentials.Worker

@@ -55,4 +55,6 @@ const (
 	ShardDates = 6
 	// Usage has tallies count bytes.
 	Usage = 6
+	// Backups adds backups and restores, and the tombstones of deleted rooms.
+	Backups = 6
 )

@@ -81,6 +81,69 @@ func (Release_Reason) EnumDescriptor() ([]byte, []int) {
 	return file_clusterpb_store_proto_rawDescGZIP(), []int{29, 0}
 }
 
+type RestoreRooms_Outcome int32
+
+const (
+	// The shard does not answer for the name.
+	RestoreRooms_OUTCOME_UNSPECIFIED RestoreRooms_Outcome = 0
+	RestoreRooms_OUTCOME_SAVED       RestoreRooms_Outcome = 1
+	// The shard has other settings that may be newer, or a deletion.
+	RestoreRooms_OUTCOME_KEPT RestoreRooms_Outcome = 2
+	// The room is missing, and its shard has not lost its disks.
+	RestoreRooms_OUTCOME_LEFT_OUT RestoreRooms_Outcome = 3
+	// The room is not saved, and only its owner can save it.
+	RestoreRooms_OUTCOME_HAS_LOG RestoreRooms_Outcome = 4
+	// The shard has the same settings, or they have expired.
+	RestoreRooms_OUTCOME_NOT_NEEDED RestoreRooms_Outcome = 5
+)
+
+// Enum value maps for RestoreRooms_Outcome.
+var (
+	RestoreRooms_Outcome_name = map[int32]string{
+		0: "OUTCOME_UNSPECIFIED",
+		1: "OUTCOME_SAVED",
+		2: "OUTCOME_KEPT",
+		3: "OUTCOME_LEFT_OUT",
+		4: "OUTCOME_HAS_LOG",
+		5: "OUTCOME_NOT_NEEDED",
+	}
+	RestoreRooms_Outcome_value = map[string]int32{
+		"OUTCOME_UNSPECIFIED": 0,
+		"OUTCOME_SAVED":       1,
+		"OUTCOME_KEPT":        2,
+		"OUTCOME_LEFT_OUT":    3,
+		"OUTCOME_HAS_LOG":     4,
+		"OUTCOME_NOT_NEEDED":  5,
+	}
+)
+
+func (x RestoreRooms_Outcome) Enum() *RestoreRooms_Outcome {
+	p := new(RestoreRooms_Outcome)
+	*p = x
+	return p
+}
+
+func (x RestoreRooms_Outcome) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RestoreRooms_Outcome) Descriptor() protoreflect.EnumDescriptor {
+	return file_clusterpb_store_proto_enumTypes[1].Descriptor()
+}
+
+func (RestoreRooms_Outcome) Type() protoreflect.EnumType {
+	return &file_clusterpb_store_proto_enumTypes[1]
+}
+
+func (x RestoreRooms_Outcome) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RestoreRooms_Outcome.Descriptor instead.
+func (RestoreRooms_Outcome) EnumDescriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{35, 0}
+}
+
 type Reply_Failure int32
 
 const (
@@ -138,11 +201,11 @@ func (x Reply_Failure) String() string {
 }
 
 func (Reply_Failure) Descriptor() protoreflect.EnumDescriptor {
-	return file_clusterpb_store_proto_enumTypes[1].Descriptor()
+	return file_clusterpb_store_proto_enumTypes[2].Descriptor()
 }
 
 func (Reply_Failure) Type() protoreflect.EnumType {
-	return &file_clusterpb_store_proto_enumTypes[1]
+	return &file_clusterpb_store_proto_enumTypes[2]
 }
 
 func (x Reply_Failure) Number() protoreflect.EnumNumber {
@@ -151,7 +214,7 @@ func (x Reply_Failure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Failure.Descriptor instead.
 func (Reply_Failure) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{42, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{43, 0}
 }
 
 type ToStore struct {
@@ -196,6 +259,7 @@ type ToStore struct {
 	//	*ToStore_SealShard
 	//	*ToStore_StartList
 	//	*ToStore_Yield
+	//	*ToStore_RestoreRooms
 	Kind          isToStore_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -505,6 +569,15 @@ func (x *ToStore) GetYield() *Yield {
 	return nil
 }
 
+func (x *ToStore) GetRestoreRooms() *RestoreRooms {
+	if x != nil {
+		if x, ok := x.Kind.(*ToStore_RestoreRooms); ok {
+			return x.RestoreRooms
+		}
+	}
+	return nil
+}
+
 type isToStore_Kind interface {
 	isToStore_Kind()
 }
@@ -616,6 +689,10 @@ type ToStore_Yield struct {
 	Yield *Yield `protobuf:"bytes,171,opt,name=yield,proto3,oneof"`
 }
 
+type ToStore_RestoreRooms struct {
+	RestoreRooms *RestoreRooms `protobuf:"bytes,700,opt,name=restore_rooms,json=restoreRooms,proto3,oneof"`
+}
+
 func (*ToStore_Hello) isToStore_Kind() {}
 
 func (*ToStore_Heartbeat) isToStore_Kind() {}
@@ -665,6 +742,8 @@ func (*ToStore_SealShard) isToStore_Kind() {}
 func (*ToStore_StartList) isToStore_Kind() {}
 
 func (*ToStore_Yield) isToStore_Kind() {}
+
+func (*ToStore_RestoreRooms) isToStore_Kind() {}
 
 // Attempt marks one copy of a call, so that a copy that comes late undoes nothing.
 type Attempt struct {
@@ -3679,7 +3758,9 @@ type Inspect struct {
 	// Asks for some of the saved rooms: the first at 0, and then from each answer's saved_next.
 	SavedFrom *uint32 `protobuf:"varint,120,opt,name=saved_from,json=savedFrom,proto3,oneof" json:"saved_from,omitempty"`
 	// Asks for nothing but some of the rooms that have a vacancy.
-	Vacancies     bool `protobuf:"varint,160,opt,name=vacancies,proto3" json:"vacancies,omitempty"`
+	Vacancies bool `protobuf:"varint,160,opt,name=vacancies,proto3" json:"vacancies,omitempty"`
+	// Adds to with_rooms the logs in which no meeting is running. From version 6.
+	WithEnded     bool `protobuf:"varint,700,opt,name=with_ended,json=withEnded,proto3" json:"with_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3735,6 +3816,85 @@ func (x *Inspect) GetVacancies() bool {
 	return false
 }
 
+func (x *Inspect) GetWithEnded() bool {
+	if x != nil {
+		return x.WithEnded
+	}
+	return false
+}
+
+// RestoreRooms offers some saved rooms of a backup, whose names have one chain of shards. From version 6.
+type RestoreRooms struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rooms []*SavedRoom           `protobuf:"bytes,1,rep,name=rooms,proto3" json:"rooms,omitempty"`
+	// On the clock of the shard that was backed up.
+	TakenUs int64 `protobuf:"varint,2,opt,name=taken_us,json=takenUs,proto3" json:"taken_us,omitempty"`
+	// That shard has since lost all its disks.
+	Lost bool `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	// Missing rooms are wanted even if it has not.
+	Missing       bool `protobuf:"varint,4,opt,name=missing,proto3" json:"missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreRooms) Reset() {
+	*x = RestoreRooms{}
+	mi := &file_clusterpb_store_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreRooms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreRooms) ProtoMessage() {}
+
+func (x *RestoreRooms) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreRooms.ProtoReflect.Descriptor instead.
+func (*RestoreRooms) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *RestoreRooms) GetRooms() []*SavedRoom {
+	if x != nil {
+		return x.Rooms
+	}
+	return nil
+}
+
+func (x *RestoreRooms) GetTakenUs() int64 {
+	if x != nil {
+		return x.TakenUs
+	}
+	return 0
+}
+
+func (x *RestoreRooms) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+func (x *RestoreRooms) GetMissing() bool {
+	if x != nil {
+		return x.Missing
+	}
+	return false
+}
+
 // Drain moves every room off a worker and keeps new ones away, or undoes that.
 type Drain struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3750,7 +3910,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_clusterpb_store_proto_msgTypes[35]
+	mi := &file_clusterpb_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3762,7 +3922,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[35]
+	mi := &file_clusterpb_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3775,7 +3935,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{35}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Drain) GetWorker() uint64 {
@@ -3814,7 +3974,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_clusterpb_store_proto_msgTypes[36]
+	mi := &file_clusterpb_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3826,7 +3986,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[36]
+	mi := &file_clusterpb_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3839,7 +3999,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{36}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{37}
 }
 
 // FinishUpgrade commits the shard to its leader's version, unless an older server still runs.
@@ -3851,7 +4011,7 @@ type FinishUpgrade struct {
 
 func (x *FinishUpgrade) Reset() {
 	*x = FinishUpgrade{}
-	mi := &file_clusterpb_store_proto_msgTypes[37]
+	mi := &file_clusterpb_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3863,7 +4023,7 @@ func (x *FinishUpgrade) String() string {
 func (*FinishUpgrade) ProtoMessage() {}
 
 func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[37]
+	mi := &file_clusterpb_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3876,7 +4036,7 @@ func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
 func (*FinishUpgrade) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{37}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{38}
 }
 
 // SealShard has a shard make no rooms while the list of shards is being changed. It is refused unless the shard has none.
@@ -3893,7 +4053,7 @@ type SealShard struct {
 
 func (x *SealShard) Reset() {
 	*x = SealShard{}
-	mi := &file_clusterpb_store_proto_msgTypes[38]
+	mi := &file_clusterpb_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3905,7 +4065,7 @@ func (x *SealShard) String() string {
 func (*SealShard) ProtoMessage() {}
 
 func (x *SealShard) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[38]
+	mi := &file_clusterpb_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3918,7 +4078,7 @@ func (x *SealShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealShard.ProtoReflect.Descriptor instead.
 func (*SealShard) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{38}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SealShard) GetSeal() uint64 {
@@ -3950,7 +4110,7 @@ type StartList struct {
 
 func (x *StartList) Reset() {
 	*x = StartList{}
-	mi := &file_clusterpb_store_proto_msgTypes[39]
+	mi := &file_clusterpb_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3962,7 +4122,7 @@ func (x *StartList) String() string {
 func (*StartList) ProtoMessage() {}
 
 func (x *StartList) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[39]
+	mi := &file_clusterpb_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3975,7 +4135,7 @@ func (x *StartList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartList.ProtoReflect.Descriptor instead.
 func (*StartList) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{39}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StartList) GetList() *logpb.ShardList {
@@ -4014,7 +4174,7 @@ type Clearance struct {
 
 func (x *Clearance) Reset() {
 	*x = Clearance{}
-	mi := &file_clusterpb_store_proto_msgTypes[40]
+	mi := &file_clusterpb_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4026,7 +4186,7 @@ func (x *Clearance) String() string {
 func (*Clearance) ProtoMessage() {}
 
 func (x *Clearance) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[40]
+	mi := &file_clusterpb_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4039,7 +4199,7 @@ func (x *Clearance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clearance.ProtoReflect.Descriptor instead.
 func (*Clearance) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{40}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Clearance) GetListVersion() uint64 {
@@ -4074,7 +4234,7 @@ type Yield struct {
 
 func (x *Yield) Reset() {
 	*x = Yield{}
-	mi := &file_clusterpb_store_proto_msgTypes[41]
+	mi := &file_clusterpb_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4086,7 +4246,7 @@ func (x *Yield) String() string {
 func (*Yield) ProtoMessage() {}
 
 func (x *Yield) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[41]
+	mi := &file_clusterpb_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4099,7 +4259,7 @@ func (x *Yield) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Yield.ProtoReflect.Descriptor instead.
 func (*Yield) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{41}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Yield) GetRoom() string {
@@ -4134,15 +4294,17 @@ type Reply struct {
 	// With FAILURE_FULL: as Shortage.resource, or empty if it is workers that are lacking.
 	ShortOf string `protobuf:"bytes,121,opt,name=short_of,json=shortOf,proto3" json:"short_of,omitempty"`
 	// With FAILURE_FULL: the shard hears no worker that takes rooms.
-	NoWorker      bool       `protobuf:"varint,250,opt,name=no_worker,json=noWorker,proto3" json:"no_worker,omitempty"`
-	Clearance     *Clearance `protobuf:"bytes,170,opt,name=clearance,proto3" json:"clearance,omitempty"`
+	NoWorker  bool       `protobuf:"varint,250,opt,name=no_worker,json=noWorker,proto3" json:"no_worker,omitempty"`
+	Clearance *Clearance `protobuf:"bytes,170,opt,name=clearance,proto3" json:"clearance,omitempty"`
+	// For RestoreRooms: one for each room.
+	Restored      []RestoreRooms_Outcome `protobuf:"varint,700,rep,packed,name=restored,proto3,enum=lantern.cluster.RestoreRooms_Outcome" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_clusterpb_store_proto_msgTypes[42]
+	mi := &file_clusterpb_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4154,7 +4316,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[42]
+	mi := &file_clusterpb_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4167,7 +4329,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{42}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Reply) GetCall() uint64 {
@@ -4261,6 +4423,13 @@ func (x *Reply) GetClearance() *Clearance {
 	return nil
 }
 
+func (x *Reply) GetRestored() []RestoreRooms_Outcome {
+	if x != nil {
+		return x.Restored
+	}
+	return nil
+}
+
 type SavedRoom struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Room  string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
@@ -4273,7 +4442,7 @@ type SavedRoom struct {
 
 func (x *SavedRoom) Reset() {
 	*x = SavedRoom{}
-	mi := &file_clusterpb_store_proto_msgTypes[43]
+	mi := &file_clusterpb_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4285,7 +4454,7 @@ func (x *SavedRoom) String() string {
 func (*SavedRoom) ProtoMessage() {}
 
 func (x *SavedRoom) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[43]
+	mi := &file_clusterpb_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4298,7 +4467,7 @@ func (x *SavedRoom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedRoom.ProtoReflect.Descriptor instead.
 func (*SavedRoom) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{43}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SavedRoom) GetRoom() string {
@@ -4336,7 +4505,7 @@ type ReplyPart struct {
 
 func (x *ReplyPart) Reset() {
 	*x = ReplyPart{}
-	mi := &file_clusterpb_store_proto_msgTypes[44]
+	mi := &file_clusterpb_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4348,7 +4517,7 @@ func (x *ReplyPart) String() string {
 func (*ReplyPart) ProtoMessage() {}
 
 func (x *ReplyPart) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[44]
+	mi := &file_clusterpb_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4361,7 +4530,7 @@ func (x *ReplyPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyPart.ProtoReflect.Descriptor instead.
 func (*ReplyPart) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{44}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReplyPart) GetCall() uint64 {
@@ -4423,7 +4592,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_clusterpb_store_proto_msgTypes[45]
+	mi := &file_clusterpb_store_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4435,7 +4604,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[45]
+	mi := &file_clusterpb_store_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4448,7 +4617,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{45}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Shard) GetLeader() string {
@@ -4585,7 +4754,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[46]
+	mi := &file_clusterpb_store_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4597,7 +4766,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[46]
+	mi := &file_clusterpb_store_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4610,7 +4779,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{46}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *WorkerStatus) GetHello() *Hello {
@@ -4697,7 +4866,7 @@ type RoomStatus struct {
 
 func (x *RoomStatus) Reset() {
 	*x = RoomStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[47]
+	mi := &file_clusterpb_store_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4709,7 +4878,7 @@ func (x *RoomStatus) String() string {
 func (*RoomStatus) ProtoMessage() {}
 
 func (x *RoomStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[47]
+	mi := &file_clusterpb_store_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4722,7 +4891,7 @@ func (x *RoomStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomStatus.ProtoReflect.Descriptor instead.
 func (*RoomStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{47}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RoomStatus) GetRoom() string {
@@ -4771,7 +4940,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[48]
+	mi := &file_clusterpb_store_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4783,7 +4952,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[48]
+	mi := &file_clusterpb_store_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4796,7 +4965,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{48}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -4824,7 +4993,7 @@ var File_clusterpb_store_proto protoreflect.FileDescriptor
 
 const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\xe9\f\n" +
+	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\xb0\r\n" +
 	"\aToStore\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x17\n" +
 	"\atime_us\x18\x11 \x01(\x03R\x06timeUs\x12\x10\n" +
@@ -4860,7 +5029,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"seal_shard\x18e \x01(\v2\x1a.lantern.cluster.SealShardH\x00R\tsealShard\x12;\n" +
 	"\n" +
 	"start_list\x18f \x01(\v2\x1a.lantern.cluster.StartListH\x00R\tstartList\x12/\n" +
-	"\x05yield\x18\xab\x01 \x01(\v2\x16.lantern.cluster.YieldH\x00R\x05yieldB\x06\n" +
+	"\x05yield\x18\xab\x01 \x01(\v2\x16.lantern.cluster.YieldH\x00R\x05yield\x12E\n" +
+	"\rrestore_rooms\x18\xbc\x05 \x01(\v2\x1d.lantern.cluster.RestoreRoomsH\x00R\frestoreRoomsB\x06\n" +
 	"\x04kind\"j\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x14\n" +
@@ -5105,14 +5275,28 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12#\n" +
 	"\rwith_snapshot\x18\x03 \x01(\bR\fwithSnapshot\x12'\n" +
-	"\x0fwithout_history\x18\x04 \x01(\bR\x0ewithoutHistory\"z\n" +
+	"\x0fwithout_history\x18\x04 \x01(\bR\x0ewithoutHistory\"\x9a\x01\n" +
 	"\aInspect\x12\x1d\n" +
 	"\n" +
 	"with_rooms\x18\x01 \x01(\bR\twithRooms\x12\"\n" +
 	"\n" +
 	"saved_from\x18x \x01(\rH\x00R\tsavedFrom\x88\x01\x01\x12\x1d\n" +
-	"\tvacancies\x18\xa0\x01 \x01(\bR\tvacanciesB\r\n" +
-	"\v_saved_from\"i\n" +
+	"\tvacancies\x18\xa0\x01 \x01(\bR\tvacancies\x12\x1e\n" +
+	"\n" +
+	"with_ended\x18\xbc\x05 \x01(\bR\twithEndedB\r\n" +
+	"\v_saved_from\"\x96\x02\n" +
+	"\fRestoreRooms\x120\n" +
+	"\x05rooms\x18\x01 \x03(\v2\x1a.lantern.cluster.SavedRoomR\x05rooms\x12\x19\n" +
+	"\btaken_us\x18\x02 \x01(\x03R\atakenUs\x12\x12\n" +
+	"\x04lost\x18\x03 \x01(\bR\x04lost\x12\x18\n" +
+	"\amissing\x18\x04 \x01(\bR\amissing\"\x8a\x01\n" +
+	"\aOutcome\x12\x17\n" +
+	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rOUTCOME_SAVED\x10\x01\x12\x10\n" +
+	"\fOUTCOME_KEPT\x10\x02\x12\x14\n" +
+	"\x10OUTCOME_LEFT_OUT\x10\x03\x12\x13\n" +
+	"\x0fOUTCOME_HAS_LOG\x10\x04\x12\x16\n" +
+	"\x12OUTCOME_NOT_NEEDED\x10\x05\"i\n" +
 	"\x05Drain\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x06R\x06worker\x12\x12\n" +
 	"\x04undo\x18\x02 \x01(\bR\x04undo\x12\x16\n" +
@@ -5132,7 +5316,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12$\n" +
 	"\x0erefused_ago_us\x18\x03 \x01(\x03R\frefusedAgoUs\"\x1b\n" +
 	"\x05Yield\x12\x12\n" +
-	"\x04room\x18\x01 \x01(\tR\x04room\"\xb7\x05\n" +
+	"\x04room\x18\x01 \x01(\tR\x04room\"\xfb\x05\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x128\n" +
 	"\afailure\x18\x02 \x01(\x0e2\x1e.lantern.cluster.Reply.FailureR\afailure\x12(\n" +
@@ -5146,7 +5330,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05saved\x18x \x01(\v2\x1a.lantern.cluster.SavedRoomR\x05saved\x12\x19\n" +
 	"\bshort_of\x18y \x01(\tR\ashortOf\x12\x1c\n" +
 	"\tno_worker\x18\xfa\x01 \x01(\bR\bnoWorker\x129\n" +
-	"\tclearance\x18\xaa\x01 \x01(\v2\x1a.lantern.cluster.ClearanceR\tclearance\"\xd2\x01\n" +
+	"\tclearance\x18\xaa\x01 \x01(\v2\x1a.lantern.cluster.ClearanceR\tclearance\x12B\n" +
+	"\brestored\x18\xbc\x05 \x03(\x0e2%.lantern.cluster.RestoreRooms.OutcomeR\brestored\"\xd2\x01\n" +
 	"\aFailure\x12\x17\n" +
 	"\x13FAILURE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11FAILURE_NOT_FOUND\x10\x01\x12\x10\n" +
@@ -5224,171 +5409,176 @@ func file_clusterpb_store_proto_rawDescGZIP() []byte {
 	return file_clusterpb_store_proto_rawDescData
 }
 
-var file_clusterpb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_clusterpb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_clusterpb_store_proto_goTypes = []any{
-	(Release_Reason)(0),     // 0: lantern.cluster.Release.Reason
-	(Reply_Failure)(0),      // 1: lantern.cluster.Reply.Failure
-	(*ToStore)(nil),         // 2: lantern.cluster.ToStore
-	(*Attempt)(nil),         // 3: lantern.cluster.Attempt
-	(*FromStore)(nil),       // 4: lantern.cluster.FromStore
-	(*Standing)(nil),        // 5: lantern.cluster.Standing
-	(*Shortage)(nil),        // 6: lantern.cluster.Shortage
-	(*NodeState)(nil),       // 7: lantern.cluster.NodeState
-	(*NodeAddress)(nil),     // 8: lantern.cluster.NodeAddress
-	(*Hello)(nil),           // 9: lantern.cluster.Hello
-	(*LeaderHeartbeat)(nil), // 10: lantern.cluster.LeaderHeartbeat
-	(*Ticket)(nil),          // 11: lantern.cluster.Ticket
-	(*Sync)(nil),            // 12: lantern.cluster.Sync
-	(*DirectoryCursor)(nil), // 13: lantern.cluster.DirectoryCursor
-	(*Holding)(nil),         // 14: lantern.cluster.Holding
-	(*Synced)(nil),          // 15: lantern.cluster.Synced
-	(*Remains)(nil),         // 16: lantern.cluster.Remains
-	(*Assign)(nil),          // 17: lantern.cluster.Assign
-	(*Prepare)(nil),         // 18: lantern.cluster.Prepare
-	(*Kept)(nil),            // 19: lantern.cluster.Kept
-	(*Standbys)(nil),        // 20: lantern.cluster.Standbys
-	(*Standby)(nil),         // 21: lantern.cluster.Standby
-	(*Reload)(nil),          // 22: lantern.cluster.Reload
-	(*ReadHistory)(nil),     // 23: lantern.cluster.ReadHistory
-	(*History)(nil),         // 24: lantern.cluster.History
-	(*Prepared)(nil),        // 25: lantern.cluster.Prepared
-	(*Revoke)(nil),          // 26: lantern.cluster.Revoke
-	(*Append)(nil),          // 27: lantern.cluster.Append
-	(*Acks)(nil),            // 28: lantern.cluster.Acks
-	(*Ack)(nil),             // 29: lantern.cluster.Ack
-	(*Snapshot)(nil),        // 30: lantern.cluster.Snapshot
-	(*Release)(nil),         // 31: lantern.cluster.Release
-	(*Directory)(nil),       // 32: lantern.cluster.Directory
-	(*Ownership)(nil),       // 33: lantern.cluster.Ownership
-	(*Locate)(nil),          // 34: lantern.cluster.Locate
-	(*Read)(nil),            // 35: lantern.cluster.Read
-	(*Inspect)(nil),         // 36: lantern.cluster.Inspect
-	(*Drain)(nil),           // 37: lantern.cluster.Drain
-	(*Cancel)(nil),          // 38: lantern.cluster.Cancel
-	(*FinishUpgrade)(nil),   // 39: lantern.cluster.FinishUpgrade
-	(*SealShard)(nil),       // 40: lantern.cluster.SealShard
-	(*StartList)(nil),       // 41: lantern.cluster.StartList
-	(*Clearance)(nil),       // 42: lantern.cluster.Clearance
-	(*Yield)(nil),           // 43: lantern.cluster.Yield
-	(*Reply)(nil),           // 44: lantern.cluster.Reply
-	(*SavedRoom)(nil),       // 45: lantern.cluster.SavedRoom
-	(*ReplyPart)(nil),       // 46: lantern.cluster.ReplyPart
-	(*Shard)(nil),           // 47: lantern.cluster.Shard
-	(*WorkerStatus)(nil),    // 48: lantern.cluster.WorkerStatus
-	(*RoomStatus)(nil),      // 49: lantern.cluster.RoomStatus
-	(*NodeStatus)(nil),      // 50: lantern.cluster.NodeStatus
-	(*Heartbeat)(nil),       // 51: lantern.cluster.Heartbeat
-	(*ReachReport)(nil),     // 52: lantern.cluster.ReachReport
-	(*SuspicionReport)(nil), // 53: lantern.cluster.SuspicionReport
-	(*Silence)(nil),         // 54: lantern.cluster.Silence
-	(*LoadReport)(nil),      // 55: lantern.cluster.LoadReport
-	(*Watch)(nil),           // 56: lantern.cluster.Watch
-	(*Ping)(nil),            // 57: lantern.cluster.Ping
-	(*Full)(nil),            // 58: lantern.cluster.Full
-	(*logpb.ShardList)(nil), // 59: lantern.log.ShardList
-	(*WitnessDuty)(nil),     // 60: lantern.cluster.WitnessDuty
-	(*logpb.Worker)(nil),    // 61: lantern.log.Worker
-	(*logpb.Log)(nil),       // 62: lantern.log.Log
-	(*logpb.Saved)(nil),     // 63: lantern.log.Saved
-	(*logpb.Saving)(nil),    // 64: lantern.log.Saving
-	(*logpb.Record)(nil),    // 65: lantern.log.Record
-	(*logpb.Claim)(nil),     // 66: lantern.log.Claim
-	(*logpb.Timeline)(nil),  // 67: lantern.log.Timeline
+	(Release_Reason)(0),       // 0: lantern.cluster.Release.Reason
+	(RestoreRooms_Outcome)(0), // 1: lantern.cluster.RestoreRooms.Outcome
+	(Reply_Failure)(0),        // 2: lantern.cluster.Reply.Failure
+	(*ToStore)(nil),           // 3: lantern.cluster.ToStore
+	(*Attempt)(nil),           // 4: lantern.cluster.Attempt
+	(*FromStore)(nil),         // 5: lantern.cluster.FromStore
+	(*Standing)(nil),          // 6: lantern.cluster.Standing
+	(*Shortage)(nil),          // 7: lantern.cluster.Shortage
+	(*NodeState)(nil),         // 8: lantern.cluster.NodeState
+	(*NodeAddress)(nil),       // 9: lantern.cluster.NodeAddress
+	(*Hello)(nil),             // 10: lantern.cluster.Hello
+	(*LeaderHeartbeat)(nil),   // 11: lantern.cluster.LeaderHeartbeat
+	(*Ticket)(nil),            // 12: lantern.cluster.Ticket
+	(*Sync)(nil),              // 13: lantern.cluster.Sync
+	(*DirectoryCursor)(nil),   // 14: lantern.cluster.DirectoryCursor
+	(*Holding)(nil),           // 15: lantern.cluster.Holding
+	(*Synced)(nil),            // 16: lantern.cluster.Synced
+	(*Remains)(nil),           // 17: lantern.cluster.Remains
+	(*Assign)(nil),            // 18: lantern.cluster.Assign
+	(*Prepare)(nil),           // 19: lantern.cluster.Prepare
+	(*Kept)(nil),              // 20: lantern.cluster.Kept
+	(*Standbys)(nil),          // 21: lantern.cluster.Standbys
+	(*Standby)(nil),           // 22: lantern.cluster.Standby
+	(*Reload)(nil),            // 23: lantern.cluster.Reload
+	(*ReadHistory)(nil),       // 24: lantern.cluster.ReadHistory
+	(*History)(nil),           // 25: lantern.cluster.History
+	(*Prepared)(nil),          // 26: lantern.cluster.Prepared
+	(*Revoke)(nil),            // 27: lantern.cluster.Revoke
+	(*Append)(nil),            // 28: lantern.cluster.Append
+	(*Acks)(nil),              // 29: lantern.cluster.Acks
+	(*Ack)(nil),               // 30: lantern.cluster.Ack
+	(*Snapshot)(nil),          // 31: lantern.cluster.Snapshot
+	(*Release)(nil),           // 32: lantern.cluster.Release
+	(*Directory)(nil),         // 33: lantern.cluster.Directory
+	(*Ownership)(nil),         // 34: lantern.cluster.Ownership
+	(*Locate)(nil),            // 35: lantern.cluster.Locate
+	(*Read)(nil),              // 36: lantern.cluster.Read
+	(*Inspect)(nil),           // 37: lantern.cluster.Inspect
+	(*RestoreRooms)(nil),      // 38: lantern.cluster.RestoreRooms
+	(*Drain)(nil),             // 39: lantern.cluster.Drain
+	(*Cancel)(nil),            // 40: lantern.cluster.Cancel
+	(*FinishUpgrade)(nil),     // 41: lantern.cluster.FinishUpgrade
+	(*SealShard)(nil),         // 42: lantern.cluster.SealShard
+	(*StartList)(nil),         // 43: lantern.cluster.StartList
+	(*Clearance)(nil),         // 44: lantern.cluster.Clearance
+	(*Yield)(nil),             // 45: lantern.cluster.Yield
+	(*Reply)(nil),             // 46: lantern.cluster.Reply
+	(*SavedRoom)(nil),         // 47: lantern.cluster.SavedRoom
+	(*ReplyPart)(nil),         // 48: lantern.cluster.ReplyPart
+	(*Shard)(nil),             // 49: lantern.cluster.Shard
+	(*WorkerStatus)(nil),      // 50: lantern.cluster.WorkerStatus
+	(*RoomStatus)(nil),        // 51: lantern.cluster.RoomStatus
+	(*NodeStatus)(nil),        // 52: lantern.cluster.NodeStatus
+	(*Heartbeat)(nil),         // 53: lantern.cluster.Heartbeat
+	(*ReachReport)(nil),       // 54: lantern.cluster.ReachReport
+	(*SuspicionReport)(nil),   // 55: lantern.cluster.SuspicionReport
+	(*Silence)(nil),           // 56: lantern.cluster.Silence
+	(*LoadReport)(nil),        // 57: lantern.cluster.LoadReport
+	(*Watch)(nil),             // 58: lantern.cluster.Watch
+	(*Ping)(nil),              // 59: lantern.cluster.Ping
+	(*Full)(nil),              // 60: lantern.cluster.Full
+	(*logpb.ShardList)(nil),   // 61: lantern.log.ShardList
+	(*WitnessDuty)(nil),       // 62: lantern.cluster.WitnessDuty
+	(*logpb.Worker)(nil),      // 63: lantern.log.Worker
+	(*logpb.Log)(nil),         // 64: lantern.log.Log
+	(*logpb.Saved)(nil),       // 65: lantern.log.Saved
+	(*logpb.Saving)(nil),      // 66: lantern.log.Saving
+	(*logpb.Record)(nil),      // 67: lantern.log.Record
+	(*logpb.Claim)(nil),       // 68: lantern.log.Claim
+	(*logpb.Timeline)(nil),    // 69: lantern.log.Timeline
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
-	3,  // 0: lantern.cluster.ToStore.attempt:type_name -> lantern.cluster.Attempt
-	42, // 1: lantern.cluster.ToStore.clearance:type_name -> lantern.cluster.Clearance
-	9,  // 2: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
-	51, // 3: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
-	52, // 4: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
-	53, // 5: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
-	54, // 6: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
-	12, // 7: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
-	27, // 8: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
-	30, // 9: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
-	31, // 10: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
-	10, // 11: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	25, // 12: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
-	22, // 13: lantern.cluster.ToStore.reload:type_name -> lantern.cluster.Reload
-	23, // 14: lantern.cluster.ToStore.read_history:type_name -> lantern.cluster.ReadHistory
-	55, // 15: lantern.cluster.ToStore.load_report:type_name -> lantern.cluster.LoadReport
-	16, // 16: lantern.cluster.ToStore.remains:type_name -> lantern.cluster.Remains
-	34, // 17: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
-	35, // 18: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
-	36, // 19: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
-	37, // 20: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
-	38, // 21: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
-	39, // 22: lantern.cluster.ToStore.finish_upgrade:type_name -> lantern.cluster.FinishUpgrade
-	40, // 23: lantern.cluster.ToStore.seal_shard:type_name -> lantern.cluster.SealShard
-	41, // 24: lantern.cluster.ToStore.start_list:type_name -> lantern.cluster.StartList
-	43, // 25: lantern.cluster.ToStore.yield:type_name -> lantern.cluster.Yield
-	10, // 26: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	17, // 27: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
-	26, // 28: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
-	28, // 29: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
-	32, // 30: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
-	44, // 31: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
-	15, // 32: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
-	46, // 33: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
-	18, // 34: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
-	24, // 35: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
-	56, // 36: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
-	57, // 37: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
-	58, // 38: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
-	5,  // 39: lantern.cluster.FromStore.standing:type_name -> lantern.cluster.Standing
-	20, // 40: lantern.cluster.FromStore.standbys:type_name -> lantern.cluster.Standbys
-	59, // 41: lantern.cluster.FromStore.shard_list:type_name -> lantern.log.ShardList
-	14, // 42: lantern.cluster.FromStore.recall:type_name -> lantern.cluster.Holding
-	7,  // 43: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
-	6,  // 44: lantern.cluster.Standing.shortage:type_name -> lantern.cluster.Shortage
-	60, // 45: lantern.cluster.Standing.duty:type_name -> lantern.cluster.WitnessDuty
-	8,  // 46: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
-	61, // 47: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
-	61, // 48: lantern.cluster.Ticket.owner:type_name -> lantern.log.Worker
-	10, // 49: lantern.cluster.Ticket.commit:type_name -> lantern.cluster.LeaderHeartbeat
-	14, // 50: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
-	13, // 51: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
-	25, // 52: lantern.cluster.Sync.prepared:type_name -> lantern.cluster.Prepared
-	62, // 53: lantern.cluster.Remains.log:type_name -> lantern.log.Log
-	63, // 54: lantern.cluster.Remains.saved:type_name -> lantern.log.Saved
-	62, // 55: lantern.cluster.Assign.log:type_name -> lantern.log.Log
-	19, // 56: lantern.cluster.Assign.kept:type_name -> lantern.cluster.Kept
-	64, // 57: lantern.cluster.Assign.saving:type_name -> lantern.log.Saving
-	62, // 58: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
-	19, // 59: lantern.cluster.Prepare.kept:type_name -> lantern.cluster.Kept
-	21, // 60: lantern.cluster.Standbys.rooms:type_name -> lantern.cluster.Standby
-	61, // 61: lantern.cluster.Standby.owner:type_name -> lantern.log.Worker
-	61, // 62: lantern.cluster.Standby.standby:type_name -> lantern.log.Worker
-	65, // 63: lantern.cluster.History.records:type_name -> lantern.log.Record
-	66, // 64: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
-	64, // 65: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
-	29, // 66: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
-	0,  // 67: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
-	67, // 68: lantern.cluster.Release.timeline:type_name -> lantern.log.Timeline
-	61, // 69: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
-	33, // 70: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
-	59, // 71: lantern.cluster.StartList.list:type_name -> lantern.log.ShardList
-	1,  // 72: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	66, // 73: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	62, // 74: lantern.cluster.Reply.log:type_name -> lantern.log.Log
-	47, // 75: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
-	45, // 76: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
-	42, // 77: lantern.cluster.Reply.clearance:type_name -> lantern.cluster.Clearance
-	63, // 78: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
-	48, // 79: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
-	49, // 80: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	50, // 81: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
-	59, // 82: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
-	45, // 83: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
-	9,  // 84: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	51, // 85: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	66, // 86: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	4,  // 0: lantern.cluster.ToStore.attempt:type_name -> lantern.cluster.Attempt
+	44, // 1: lantern.cluster.ToStore.clearance:type_name -> lantern.cluster.Clearance
+	10, // 2: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
+	53, // 3: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
+	54, // 4: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
+	55, // 5: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
+	56, // 6: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
+	13, // 7: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
+	28, // 8: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
+	31, // 9: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
+	32, // 10: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
+	11, // 11: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	26, // 12: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
+	23, // 13: lantern.cluster.ToStore.reload:type_name -> lantern.cluster.Reload
+	24, // 14: lantern.cluster.ToStore.read_history:type_name -> lantern.cluster.ReadHistory
+	57, // 15: lantern.cluster.ToStore.load_report:type_name -> lantern.cluster.LoadReport
+	17, // 16: lantern.cluster.ToStore.remains:type_name -> lantern.cluster.Remains
+	35, // 17: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
+	36, // 18: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
+	37, // 19: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
+	39, // 20: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
+	40, // 21: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
+	41, // 22: lantern.cluster.ToStore.finish_upgrade:type_name -> lantern.cluster.FinishUpgrade
+	42, // 23: lantern.cluster.ToStore.seal_shard:type_name -> lantern.cluster.SealShard
+	43, // 24: lantern.cluster.ToStore.start_list:type_name -> lantern.cluster.StartList
+	45, // 25: lantern.cluster.ToStore.yield:type_name -> lantern.cluster.Yield
+	38, // 26: lantern.cluster.ToStore.restore_rooms:type_name -> lantern.cluster.RestoreRooms
+	11, // 27: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	18, // 28: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
+	27, // 29: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
+	29, // 30: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
+	33, // 31: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
+	46, // 32: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
+	16, // 33: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
+	48, // 34: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
+	19, // 35: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
+	25, // 36: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
+	58, // 37: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
+	59, // 38: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
+	60, // 39: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
+	6,  // 40: lantern.cluster.FromStore.standing:type_name -> lantern.cluster.Standing
+	21, // 41: lantern.cluster.FromStore.standbys:type_name -> lantern.cluster.Standbys
+	61, // 42: lantern.cluster.FromStore.shard_list:type_name -> lantern.log.ShardList
+	15, // 43: lantern.cluster.FromStore.recall:type_name -> lantern.cluster.Holding
+	8,  // 44: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
+	7,  // 45: lantern.cluster.Standing.shortage:type_name -> lantern.cluster.Shortage
+	62, // 46: lantern.cluster.Standing.duty:type_name -> lantern.cluster.WitnessDuty
+	9,  // 47: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
+	63, // 48: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
+	63, // 49: lantern.cluster.Ticket.owner:type_name -> lantern.log.Worker
+	11, // 50: lantern.cluster.Ticket.commit:type_name -> lantern.cluster.LeaderHeartbeat
+	15, // 51: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
+	14, // 52: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
+	26, // 53: lantern.cluster.Sync.prepared:type_name -> lantern.cluster.Prepared
+	64, // 54: lantern.cluster.Remains.log:type_name -> lantern.log.Log
+	65, // 55: lantern.cluster.Remains.saved:type_name -> lantern.log.Saved
+	64, // 56: lantern.cluster.Assign.log:type_name -> lantern.log.Log
+	20, // 57: lantern.cluster.Assign.kept:type_name -> lantern.cluster.Kept
+	66, // 58: lantern.cluster.Assign.saving:type_name -> lantern.log.Saving
+	64, // 59: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
+	20, // 60: lantern.cluster.Prepare.kept:type_name -> lantern.cluster.Kept
+	22, // 61: lantern.cluster.Standbys.rooms:type_name -> lantern.cluster.Standby
+	63, // 62: lantern.cluster.Standby.owner:type_name -> lantern.log.Worker
+	63, // 63: lantern.cluster.Standby.standby:type_name -> lantern.log.Worker
+	67, // 64: lantern.cluster.History.records:type_name -> lantern.log.Record
+	68, // 65: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
+	66, // 66: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
+	30, // 67: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
+	0,  // 68: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
+	69, // 69: lantern.cluster.Release.timeline:type_name -> lantern.log.Timeline
+	63, // 70: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
+	34, // 71: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
+	47, // 72: lantern.cluster.RestoreRooms.rooms:type_name -> lantern.cluster.SavedRoom
+	61, // 73: lantern.cluster.StartList.list:type_name -> lantern.log.ShardList
+	2,  // 74: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
+	68, // 75: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	64, // 76: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	49, // 77: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
+	47, // 78: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
+	44, // 79: lantern.cluster.Reply.clearance:type_name -> lantern.cluster.Clearance
+	1,  // 80: lantern.cluster.Reply.restored:type_name -> lantern.cluster.RestoreRooms.Outcome
+	65, // 81: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
+	50, // 82: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
+	51, // 83: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
+	52, // 84: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	61, // 85: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
+	47, // 86: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
+	10, // 87: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	53, // 88: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	68, // 89: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	90, // [90:90] is the sub-list for method output_type
+	90, // [90:90] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -5423,6 +5613,7 @@ func file_clusterpb_store_proto_init() {
 		(*ToStore_SealShard)(nil),
 		(*ToStore_StartList)(nil),
 		(*ToStore_Yield)(nil),
+		(*ToStore_RestoreRooms)(nil),
 	}
 	file_clusterpb_store_proto_msgTypes[2].OneofWrappers = []any{
 		(*FromStore_LeaderHeartbeat)(nil),
@@ -5452,8 +5643,8 @@ func file_clusterpb_store_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_store_proto_rawDesc), len(file_clusterpb_store_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   49,
+			NumEnums:      3,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

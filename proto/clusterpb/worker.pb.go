@@ -1911,6 +1911,8 @@ type Command struct {
 	Temporary bool `protobuf:"varint,121,opt,name=temporary,proto3" json:"temporary,omitempty"`
 	// In place of a change. It is safe to repeat, so it has no id, and most leave nothing in the log.
 	RecorderReport *adminpb.RecorderReport `protobuf:"bytes,160,opt,name=recorder_report,json=recorderReport,proto3" json:"recorder_report,omitempty"`
+	// In place of a change. From version 6.
+	Restore *RestoreLog `protobuf:"bytes,700,opt,name=restore,proto3" json:"restore,omitempty"`
 	// Each of these is in place of a change, and is safe to repeat. The first has the people of an
 	// Inquiry, for the room that they go to. The second has that room's answer, for the one that they left. From version 5.
 	Coming        *logpb.Movers `protobuf:"bytes,180,opt,name=coming,proto3" json:"coming,omitempty"`
@@ -2089,6 +2091,13 @@ func (x *Command) GetRecorderReport() *adminpb.RecorderReport {
 	return nil
 }
 
+func (x *Command) GetRestore() *RestoreLog {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
 func (x *Command) GetComing() *logpb.Movers {
 	if x != nil {
 		return x.Coming
@@ -2099,6 +2108,67 @@ func (x *Command) GetComing() *logpb.Movers {
 func (x *Command) GetArrived() *logpb.Movers {
 	if x != nil {
 		return x.Arrived
+	}
+	return nil
+}
+
+// RestoreLog has either a backup's saved settings for a room, or some of its removals.
+type RestoreLog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TakenUs       int64                  `protobuf:"varint,1,opt,name=taken_us,json=takenUs,proto3" json:"taken_us,omitempty"`
+	Saved         *logpb.Saved           `protobuf:"bytes,2,opt,name=saved,proto3" json:"saved,omitempty"`
+	Removals      []*logpb.Removal       `protobuf:"bytes,3,rep,name=removals,proto3" json:"removals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreLog) Reset() {
+	*x = RestoreLog{}
+	mi := &file_clusterpb_worker_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreLog) ProtoMessage() {}
+
+func (x *RestoreLog) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_worker_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreLog.ProtoReflect.Descriptor instead.
+func (*RestoreLog) Descriptor() ([]byte, []int) {
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RestoreLog) GetTakenUs() int64 {
+	if x != nil {
+		return x.TakenUs
+	}
+	return 0
+}
+
+func (x *RestoreLog) GetSaved() *logpb.Saved {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
+}
+
+func (x *RestoreLog) GetRemovals() []*logpb.Removal {
+	if x != nil {
+		return x.Removals
 	}
 	return nil
 }
@@ -2252,7 +2322,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x03ask\x18\x01 \x01(\bR\x03ask\"<\n" +
 	"\bDelivery\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
-	"\x05event\x18\x02 \x01(\fR\x05event\"\xe2\x05\n" +
+	"\x05event\x18\x02 \x01(\fR\x05event\"\x9a\x06\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
@@ -2273,11 +2343,17 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x0efirst_tried_us\x18o \x01(\x03R\ffirstTriedUs\x12\x16\n" +
 	"\x06delete\x18x \x01(\bR\x06delete\x12\x1c\n" +
 	"\ttemporary\x18y \x01(\bR\ttemporary\x12G\n" +
-	"\x0frecorder_report\x18\xa0\x01 \x01(\v2\x1d.lantern.admin.RecorderReportR\x0erecorderReport\x12,\n" +
+	"\x0frecorder_report\x18\xa0\x01 \x01(\v2\x1d.lantern.admin.RecorderReportR\x0erecorderReport\x126\n" +
+	"\arestore\x18\xbc\x05 \x01(\v2\x1b.lantern.cluster.RestoreLogR\arestore\x12,\n" +
 	"\x06coming\x18\xb4\x01 \x01(\v2\x13.lantern.log.MoversR\x06coming\x12.\n" +
 	"\aarrived\x18\xb5\x01 \x01(\v2\x13.lantern.log.MoversR\aarrivedB\v\n" +
 	"\t_metadataB\x10\n" +
-	"\x0e_expected_sizeB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
+	"\x0e_expected_size\"\x83\x01\n" +
+	"\n" +
+	"RestoreLog\x12\x19\n" +
+	"\btaken_us\x18\x01 \x01(\x03R\atakenUs\x12(\n" +
+	"\x05saved\x18\x02 \x01(\v2\x12.lantern.log.SavedR\x05saved\x120\n" +
+	"\bremovals\x18\x03 \x03(\v2\x14.lantern.log.RemovalR\bremovalsB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_worker_proto_rawDescOnce sync.Once
@@ -2291,7 +2367,7 @@ func file_clusterpb_worker_proto_rawDescGZIP() []byte {
 	return file_clusterpb_worker_proto_rawDescData
 }
 
-var file_clusterpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_clusterpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_clusterpb_worker_proto_goTypes = []any{
 	(*ToWorker)(nil),               // 0: lantern.cluster.ToWorker
 	(*FromWorker)(nil),             // 1: lantern.cluster.FromWorker
@@ -2311,82 +2387,88 @@ var file_clusterpb_worker_proto_goTypes = []any{
 	(*Keepalive)(nil),              // 15: lantern.cluster.Keepalive
 	(*Delivery)(nil),               // 16: lantern.cluster.Delivery
 	(*Command)(nil),                // 17: lantern.cluster.Command
-	(*signalpb.Request)(nil),       // 18: lantern.signal.Request
-	(*signalpb.Confirm)(nil),       // 19: lantern.signal.Confirm
-	(*signalpb.Report)(nil),        // 20: lantern.signal.Report
-	(*signalpb.LossyMessage)(nil),  // 21: lantern.signal.LossyMessage
-	(*signalpb.ServerMessage)(nil), // 22: lantern.signal.ServerMessage
-	(*signalpb.Event)(nil),         // 23: lantern.signal.Event
-	(*signalpb.Connections)(nil),   // 24: lantern.signal.Connections
-	(*logpb.Movers)(nil),           // 25: lantern.log.Movers
-	(*logpb.Pass)(nil),             // 26: lantern.log.Pass
-	(*adminpb.Assignment)(nil),     // 27: lantern.admin.Assignment
-	(*logpb.Worker)(nil),           // 28: lantern.log.Worker
-	(*HandoffRequest)(nil),         // 29: lantern.cluster.HandoffRequest
-	(*signalpb.Attached)(nil),      // 30: lantern.signal.Attached
-	(*signalpb.Route)(nil),         // 31: lantern.signal.Route
-	(*signalpb.Participant)(nil),   // 32: lantern.signal.Participant
-	(*signalpb.Grants)(nil),        // 33: lantern.signal.Grants
-	(*signalpb.Transport)(nil),     // 34: lantern.signal.Transport
-	(*signalpb.PreviousStay)(nil),  // 35: lantern.signal.PreviousStay
-	(*logpb.Credentials)(nil),      // 36: lantern.log.Credentials
-	(*signalpb.Track)(nil),         // 37: lantern.signal.Track
-	(*logpb.Claim)(nil),            // 38: lantern.log.Claim
-	(*signalpb.Change)(nil),        // 39: lantern.signal.Change
-	(*adminpb.RecorderReport)(nil), // 40: lantern.admin.RecorderReport
+	(*RestoreLog)(nil),             // 18: lantern.cluster.RestoreLog
+	(*signalpb.Request)(nil),       // 19: lantern.signal.Request
+	(*signalpb.Confirm)(nil),       // 20: lantern.signal.Confirm
+	(*signalpb.Report)(nil),        // 21: lantern.signal.Report
+	(*signalpb.LossyMessage)(nil),  // 22: lantern.signal.LossyMessage
+	(*signalpb.ServerMessage)(nil), // 23: lantern.signal.ServerMessage
+	(*signalpb.Event)(nil),         // 24: lantern.signal.Event
+	(*signalpb.Connections)(nil),   // 25: lantern.signal.Connections
+	(*logpb.Movers)(nil),           // 26: lantern.log.Movers
+	(*logpb.Pass)(nil),             // 27: lantern.log.Pass
+	(*adminpb.Assignment)(nil),     // 28: lantern.admin.Assignment
+	(*logpb.Worker)(nil),           // 29: lantern.log.Worker
+	(*HandoffRequest)(nil),         // 30: lantern.cluster.HandoffRequest
+	(*signalpb.Attached)(nil),      // 31: lantern.signal.Attached
+	(*signalpb.Route)(nil),         // 32: lantern.signal.Route
+	(*signalpb.Participant)(nil),   // 33: lantern.signal.Participant
+	(*signalpb.Grants)(nil),        // 34: lantern.signal.Grants
+	(*signalpb.Transport)(nil),     // 35: lantern.signal.Transport
+	(*signalpb.PreviousStay)(nil),  // 36: lantern.signal.PreviousStay
+	(*logpb.Credentials)(nil),      // 37: lantern.log.Credentials
+	(*signalpb.Track)(nil),         // 38: lantern.signal.Track
+	(*logpb.Claim)(nil),            // 39: lantern.log.Claim
+	(*signalpb.Change)(nil),        // 40: lantern.signal.Change
+	(*adminpb.RecorderReport)(nil), // 41: lantern.admin.RecorderReport
+	(*logpb.Saved)(nil),            // 42: lantern.log.Saved
+	(*logpb.Removal)(nil),          // 43: lantern.log.Removal
 }
 var file_clusterpb_worker_proto_depIdxs = []int32{
 	6,  // 0: lantern.cluster.ToWorker.attach:type_name -> lantern.cluster.Attach
 	14, // 1: lantern.cluster.ToWorker.detach:type_name -> lantern.cluster.Detach
-	18, // 2: lantern.cluster.ToWorker.request:type_name -> lantern.signal.Request
-	19, // 3: lantern.cluster.ToWorker.confirm:type_name -> lantern.signal.Confirm
-	20, // 4: lantern.cluster.ToWorker.report:type_name -> lantern.signal.Report
+	19, // 2: lantern.cluster.ToWorker.request:type_name -> lantern.signal.Request
+	20, // 3: lantern.cluster.ToWorker.confirm:type_name -> lantern.signal.Confirm
+	21, // 4: lantern.cluster.ToWorker.report:type_name -> lantern.signal.Report
 	17, // 5: lantern.cluster.ToWorker.command:type_name -> lantern.cluster.Command
 	15, // 6: lantern.cluster.ToWorker.keepalive:type_name -> lantern.cluster.Keepalive
 	7,  // 7: lantern.cluster.ToWorker.resumes:type_name -> lantern.cluster.Resumes
-	21, // 8: lantern.cluster.ToWorker.lossy:type_name -> lantern.signal.LossyMessage
+	22, // 8: lantern.cluster.ToWorker.lossy:type_name -> lantern.signal.LossyMessage
 	5,  // 9: lantern.cluster.ToWorker.evictions:type_name -> lantern.cluster.Evictions
 	4,  // 10: lantern.cluster.ToWorker.dtls:type_name -> lantern.cluster.Dtls
-	22, // 11: lantern.cluster.FromWorker.message:type_name -> lantern.signal.ServerMessage
+	23, // 11: lantern.cluster.FromWorker.message:type_name -> lantern.signal.ServerMessage
 	16, // 12: lantern.cluster.FromWorker.delivery:type_name -> lantern.cluster.Delivery
 	14, // 13: lantern.cluster.FromWorker.detach:type_name -> lantern.cluster.Detach
-	23, // 14: lantern.cluster.FromWorker.outcome:type_name -> lantern.signal.Event
-	24, // 15: lantern.cluster.FromWorker.connections:type_name -> lantern.signal.Connections
+	24, // 14: lantern.cluster.FromWorker.outcome:type_name -> lantern.signal.Event
+	25, // 15: lantern.cluster.FromWorker.connections:type_name -> lantern.signal.Connections
 	3,  // 16: lantern.cluster.FromWorker.assignment:type_name -> lantern.cluster.SealedAssignment
-	25, // 17: lantern.cluster.FromWorker.arrived:type_name -> lantern.log.Movers
+	26, // 17: lantern.cluster.FromWorker.arrived:type_name -> lantern.log.Movers
 	9,  // 18: lantern.cluster.FromWorker.welcomes:type_name -> lantern.cluster.Welcomes
 	11, // 19: lantern.cluster.FromWorker.roster:type_name -> lantern.cluster.RosterUpdate
-	26, // 20: lantern.cluster.FromWorker.pass:type_name -> lantern.log.Pass
+	27, // 20: lantern.cluster.FromWorker.pass:type_name -> lantern.log.Pass
 	5,  // 21: lantern.cluster.FromWorker.evictions:type_name -> lantern.cluster.Evictions
 	2,  // 22: lantern.cluster.FromWorker.inquiry:type_name -> lantern.cluster.Inquiry
-	25, // 23: lantern.cluster.Inquiry.movers:type_name -> lantern.log.Movers
-	27, // 24: lantern.cluster.SealedAssignment.assignment:type_name -> lantern.admin.Assignment
-	28, // 25: lantern.cluster.Evictions.of:type_name -> lantern.log.Worker
-	29, // 26: lantern.cluster.Evictions.requests:type_name -> lantern.cluster.HandoffRequest
+	26, // 23: lantern.cluster.Inquiry.movers:type_name -> lantern.log.Movers
+	28, // 24: lantern.cluster.SealedAssignment.assignment:type_name -> lantern.admin.Assignment
+	29, // 25: lantern.cluster.Evictions.of:type_name -> lantern.log.Worker
+	30, // 26: lantern.cluster.Evictions.requests:type_name -> lantern.cluster.HandoffRequest
 	13, // 27: lantern.cluster.Attach.admission:type_name -> lantern.cluster.Admission
 	13, // 28: lantern.cluster.Attach.expired:type_name -> lantern.cluster.Admission
 	8,  // 29: lantern.cluster.Resumes.items:type_name -> lantern.cluster.Resumption
-	30, // 30: lantern.cluster.Welcomes.common:type_name -> lantern.signal.Attached
+	31, // 30: lantern.cluster.Welcomes.common:type_name -> lantern.signal.Attached
 	10, // 31: lantern.cluster.Welcomes.items:type_name -> lantern.cluster.Welcome
-	31, // 32: lantern.cluster.Welcome.route:type_name -> lantern.signal.Route
+	32, // 32: lantern.cluster.Welcome.route:type_name -> lantern.signal.Route
 	12, // 33: lantern.cluster.RosterUpdate.items:type_name -> lantern.cluster.RosterItem
-	32, // 34: lantern.cluster.Admission.participant:type_name -> lantern.signal.Participant
-	33, // 35: lantern.cluster.Admission.grants:type_name -> lantern.signal.Grants
-	34, // 36: lantern.cluster.Admission.transport:type_name -> lantern.signal.Transport
-	35, // 37: lantern.cluster.Admission.previous:type_name -> lantern.signal.PreviousStay
-	26, // 38: lantern.cluster.Admission.pass:type_name -> lantern.log.Pass
-	36, // 39: lantern.cluster.Admission.limit:type_name -> lantern.log.Credentials
-	37, // 40: lantern.cluster.Admission.tracks:type_name -> lantern.signal.Track
-	38, // 41: lantern.cluster.Detach.successor:type_name -> lantern.log.Claim
-	39, // 42: lantern.cluster.Command.change:type_name -> lantern.signal.Change
-	40, // 43: lantern.cluster.Command.recorder_report:type_name -> lantern.admin.RecorderReport
-	25, // 44: lantern.cluster.Command.coming:type_name -> lantern.log.Movers
-	25, // 45: lantern.cluster.Command.arrived:type_name -> lantern.log.Movers
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	33, // 34: lantern.cluster.Admission.participant:type_name -> lantern.signal.Participant
+	34, // 35: lantern.cluster.Admission.grants:type_name -> lantern.signal.Grants
+	35, // 36: lantern.cluster.Admission.transport:type_name -> lantern.signal.Transport
+	36, // 37: lantern.cluster.Admission.previous:type_name -> lantern.signal.PreviousStay
+	27, // 38: lantern.cluster.Admission.pass:type_name -> lantern.log.Pass
+	37, // 39: lantern.cluster.Admission.limit:type_name -> lantern.log.Credentials
+	38, // 40: lantern.cluster.Admission.tracks:type_name -> lantern.signal.Track
+	39, // 41: lantern.cluster.Detach.successor:type_name -> lantern.log.Claim
+	40, // 42: lantern.cluster.Command.change:type_name -> lantern.signal.Change
+	41, // 43: lantern.cluster.Command.recorder_report:type_name -> lantern.admin.RecorderReport
+	18, // 44: lantern.cluster.Command.restore:type_name -> lantern.cluster.RestoreLog
+	26, // 45: lantern.cluster.Command.coming:type_name -> lantern.log.Movers
+	26, // 46: lantern.cluster.Command.arrived:type_name -> lantern.log.Movers
+	42, // 47: lantern.cluster.RestoreLog.saved:type_name -> lantern.log.Saved
+	43, // 48: lantern.cluster.RestoreLog.removals:type_name -> lantern.log.Removal
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_worker_proto_init() }
@@ -2434,7 +2516,7 @@ func file_clusterpb_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_worker_proto_rawDesc), len(file_clusterpb_worker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -60,6 +60,7 @@ type Entry struct {
 	//	*Entry_Tallies
 	//	*Entry_LapsedThroughUs
 	//	*Entry_EmptyS
+	//	*Entry_Restored
 	//	*Entry_ExpectsMovers
 	//	*Entry_Arrived
 	Detail isEntry_Detail `protobuf_oneof:"detail"`
@@ -372,6 +373,15 @@ func (x *Entry) GetEmptyS() uint32 {
 	return 0
 }
 
+func (x *Entry) GetRestored() *Removals {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_Restored); ok {
+			return x.Restored
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetExpectsMovers() bool {
 	if x != nil {
 		if x, ok := x.Detail.(*Entry_ExpectsMovers); ok {
@@ -636,6 +646,11 @@ type Entry_EmptyS struct {
 	EmptyS uint32 `protobuf:"varint,232,opt,name=empty_s,json=emptyS,proto3,oneof"`
 }
 
+type Entry_Restored struct {
+	// From a backup. Each holds unless its identity has a removal. From version 6.
+	Restored *Removals `protobuf:"bytes,700,opt,name=restored,proto3,oneof"`
+}
+
 type Entry_ExpectsMovers struct {
 	// Another room has moved people here, who must find this log however late they come. From version 5.
 	ExpectsMovers bool `protobuf:"varint,234,opt,name=expects_movers,json=expectsMovers,proto3,oneof"`
@@ -695,6 +710,8 @@ func (*Entry_Tallies) isEntry_Detail() {}
 func (*Entry_LapsedThroughUs) isEntry_Detail() {}
 
 func (*Entry_EmptyS) isEntry_Detail() {}
+
+func (*Entry_Restored) isEntry_Detail() {}
 
 func (*Entry_ExpectsMovers) isEntry_Detail() {}
 
@@ -4444,6 +4461,50 @@ func (x *Removal) GetReturned() bool {
 	return false
 }
 
+type Removals struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Removals      []*Removal             `protobuf:"bytes,1,rep,name=removals,proto3" json:"removals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Removals) Reset() {
+	*x = Removals{}
+	mi := &file_logpb_entry_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Removals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Removals) ProtoMessage() {}
+
+func (x *Removals) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Removals.ProtoReflect.Descriptor instead.
+func (*Removals) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *Removals) GetRemovals() []*Removal {
+	if x != nil {
+		return x.Removals
+	}
+	return nil
+}
+
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -4460,7 +4521,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_logpb_entry_proto_msgTypes[38]
+	mi := &file_logpb_entry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4472,7 +4533,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[38]
+	mi := &file_logpb_entry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4485,7 +4546,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{38}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Command) GetId() uint64 {
@@ -4583,7 +4644,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_logpb_entry_proto_msgTypes[39]
+	mi := &file_logpb_entry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4595,7 +4656,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[39]
+	mi := &file_logpb_entry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4608,7 +4669,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{39}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Member) GetParticipant() *signalpb.Participant {
@@ -4825,7 +4886,7 @@ type Movers_Mover struct {
 
 func (x *Movers_Mover) Reset() {
 	*x = Movers_Mover{}
-	mi := &file_logpb_entry_proto_msgTypes[40]
+	mi := &file_logpb_entry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4837,7 +4898,7 @@ func (x *Movers_Mover) String() string {
 func (*Movers_Mover) ProtoMessage() {}
 
 func (x *Movers_Mover) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[40]
+	mi := &file_logpb_entry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4871,7 +4932,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xeb\x0e\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xa1\x0f\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -4900,7 +4961,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x06moving\x18\xb4\x01 \x01(\v2\x13.lantern.log.MovingH\x00R\x06moving\x121\n" +
 	"\atallies\x18\x9a\x03 \x01(\v2\x14.lantern.log.TalliesH\x00R\atallies\x12-\n" +
 	"\x11lapsed_through_us\x18\xe6\x01 \x01(\x03H\x00R\x0flapsedThroughUs\x12\x1a\n" +
-	"\aempty_s\x18\xe8\x01 \x01(\rH\x00R\x06emptyS\x12(\n" +
+	"\aempty_s\x18\xe8\x01 \x01(\rH\x00R\x06emptyS\x124\n" +
+	"\brestored\x18\xbc\x05 \x01(\v2\x15.lantern.log.RemovalsH\x00R\brestored\x12(\n" +
 	"\x0eexpects_movers\x18\xea\x01 \x01(\bH\x00R\rexpectsMovers\x120\n" +
 	"\aarrived\x18\xeb\x01 \x01(\v2\x13.lantern.log.MoversH\x00R\aarrived\x126\n" +
 	"\tsummaries\x18\x9b\x03 \x03(\v2\x17.lantern.signal.SummaryR\tsummaries\x12.\n" +
@@ -5314,7 +5376,9 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\buntil_us\x18F \x01(\x03R\auntilUs\x12\x1d\n" +
 	"\n" +
 	"dated_only\x18G \x01(\bR\tdatedOnly\x12\x1b\n" +
-	"\breturned\x18\xe6\x01 \x01(\bR\breturned\"\x91\x01\n" +
+	"\breturned\x18\xe6\x01 \x01(\bR\breturned\"<\n" +
+	"\bRemovals\x120\n" +
+	"\bremovals\x18\x01 \x03(\v2\x14.lantern.log.RemovalR\bremovals\"\x91\x01\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x15.lantern.signal.EventR\aoutcome\x12\x16\n" +
@@ -5377,7 +5441,7 @@ func file_logpb_entry_proto_rawDescGZIP() []byte {
 	return file_logpb_entry_proto_rawDescData
 }
 
-var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_logpb_entry_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: lantern.log.Entry
 	(*Moving)(nil),                // 1: lantern.log.Moving
@@ -5417,37 +5481,38 @@ var file_logpb_entry_proto_goTypes = []any{
 	(*Break)(nil),                 // 35: lantern.log.Break
 	(*Former)(nil),                // 36: lantern.log.Former
 	(*Removal)(nil),               // 37: lantern.log.Removal
-	(*Command)(nil),               // 38: lantern.log.Command
-	(*Member)(nil),                // 39: lantern.log.Member
-	(*Movers_Mover)(nil),          // 40: lantern.log.Movers.Mover
-	nil,                           // 41: lantern.log.Override.SetUsEntry
-	nil,                           // 42: lantern.log.Superseded.GivenUsEntry
-	nil,                           // 43: lantern.log.Former.AdminAttributesEntry
-	nil,                           // 44: lantern.log.Former.RulingsEntry
-	nil,                           // 45: lantern.log.Member.RulingsEntry
-	(*signalpb.Event)(nil),        // 46: lantern.signal.Event
-	(*signalpb.Transport)(nil),    // 47: lantern.signal.Transport
-	(*signalpb.Summary)(nil),      // 48: lantern.signal.Summary
-	(*signalpb.Participant)(nil),  // 49: lantern.signal.Participant
-	(*signalpb.Grants)(nil),       // 50: lantern.signal.Grants
-	(*signalpb.Freezes)(nil),      // 51: lantern.signal.Freezes
-	(*signalpb.Roster)(nil),       // 52: lantern.signal.Roster
-	(*adminpb.Recording)(nil),     // 53: lantern.admin.Recording
-	(*signalpb.Policy)(nil),       // 54: lantern.signal.Policy
-	(*signalpb.GrantsChange)(nil), // 55: lantern.signal.GrantsChange
-	(*signalpb.Guest)(nil),        // 56: lantern.signal.Guest
-	(*signalpb.Track)(nil),        // 57: lantern.signal.Track
-	(signalpb.End_Reason)(0),      // 58: lantern.signal.End.Reason
-	(*Worker)(nil),                // 59: lantern.log.Worker
-	(signalpb.Source)(0),          // 60: lantern.signal.Source
-	(*signalpb.Subscription)(nil), // 61: lantern.signal.Subscription
-	(signalpb.SlotKind)(0),        // 62: lantern.signal.SlotKind
+	(*Removals)(nil),              // 38: lantern.log.Removals
+	(*Command)(nil),               // 39: lantern.log.Command
+	(*Member)(nil),                // 40: lantern.log.Member
+	(*Movers_Mover)(nil),          // 41: lantern.log.Movers.Mover
+	nil,                           // 42: lantern.log.Override.SetUsEntry
+	nil,                           // 43: lantern.log.Superseded.GivenUsEntry
+	nil,                           // 44: lantern.log.Former.AdminAttributesEntry
+	nil,                           // 45: lantern.log.Former.RulingsEntry
+	nil,                           // 46: lantern.log.Member.RulingsEntry
+	(*signalpb.Event)(nil),        // 47: lantern.signal.Event
+	(*signalpb.Transport)(nil),    // 48: lantern.signal.Transport
+	(*signalpb.Summary)(nil),      // 49: lantern.signal.Summary
+	(*signalpb.Participant)(nil),  // 50: lantern.signal.Participant
+	(*signalpb.Grants)(nil),       // 51: lantern.signal.Grants
+	(*signalpb.Freezes)(nil),      // 52: lantern.signal.Freezes
+	(*signalpb.Roster)(nil),       // 53: lantern.signal.Roster
+	(*adminpb.Recording)(nil),     // 54: lantern.admin.Recording
+	(*signalpb.Policy)(nil),       // 55: lantern.signal.Policy
+	(*signalpb.GrantsChange)(nil), // 56: lantern.signal.GrantsChange
+	(*signalpb.Guest)(nil),        // 57: lantern.signal.Guest
+	(*signalpb.Track)(nil),        // 58: lantern.signal.Track
+	(signalpb.End_Reason)(0),      // 59: lantern.signal.End.Reason
+	(*Worker)(nil),                // 60: lantern.log.Worker
+	(signalpb.Source)(0),          // 61: lantern.signal.Source
+	(*signalpb.Subscription)(nil), // 62: lantern.signal.Subscription
+	(signalpb.SlotKind)(0),        // 63: lantern.signal.SlotKind
 }
 var file_logpb_entry_proto_depIdxs = []int32{
-	46,  // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
+	47,  // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
 	18,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
 	19,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
-	47,  // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
+	48,  // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
 	25,  // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
 	26,  // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
 	16,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
@@ -5457,100 +5522,102 @@ var file_logpb_entry_proto_depIdxs = []int32{
 	9,   // 10: lantern.log.Entry.recording:type_name -> lantern.log.Recording
 	1,   // 11: lantern.log.Entry.moving:type_name -> lantern.log.Moving
 	5,   // 12: lantern.log.Entry.tallies:type_name -> lantern.log.Tallies
-	4,   // 13: lantern.log.Entry.arrived:type_name -> lantern.log.Movers
-	48,  // 14: lantern.log.Entry.summaries:type_name -> lantern.signal.Summary
-	36,  // 15: lantern.log.Entry.brought:type_name -> lantern.log.Former
-	49,  // 16: lantern.log.Entry.sender:type_name -> lantern.signal.Participant
-	14,  // 17: lantern.log.Entry.stays:type_name -> lantern.log.Stay
-	13,  // 18: lantern.log.Entry.saving:type_name -> lantern.log.Saving
-	8,   // 19: lantern.log.Entry.scene:type_name -> lantern.log.Scene
-	20,  // 20: lantern.log.Moving.override:type_name -> lantern.log.Override
-	49,  // 21: lantern.log.Pass.participant:type_name -> lantern.signal.Participant
-	50,  // 22: lantern.log.Pass.grants:type_name -> lantern.signal.Grants
-	36,  // 23: lantern.log.Pass.decided:type_name -> lantern.log.Former
-	2,   // 24: lantern.log.KeptPass.pass:type_name -> lantern.log.Pass
-	40,  // 25: lantern.log.Movers.people:type_name -> lantern.log.Movers.Mover
-	6,   // 26: lantern.log.Tallies.tallies:type_name -> lantern.log.Tally
-	51,  // 27: lantern.log.Tally.freezes:type_name -> lantern.signal.Freezes
-	7,   // 28: lantern.log.Tally.usage:type_name -> lantern.log.Usage
-	52,  // 29: lantern.log.Scene.roster:type_name -> lantern.signal.Roster
-	53,  // 30: lantern.log.Recording.shown:type_name -> lantern.admin.Recording
-	54,  // 31: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
-	11,  // 32: lantern.log.Saved.timeline:type_name -> lantern.log.Timeline
-	12,  // 33: lantern.log.Timeline.started:type_name -> lantern.log.Moment
-	12,  // 34: lantern.log.Timeline.detached:type_name -> lantern.log.Moment
-	12,  // 35: lantern.log.Timeline.ended:type_name -> lantern.log.Moment
-	12,  // 36: lantern.log.Timeline.configured:type_name -> lantern.log.Moment
-	10,  // 37: lantern.log.Saving.saved:type_name -> lantern.log.Saved
-	50,  // 38: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
-	17,  // 39: lantern.log.Presence.absences:type_name -> lantern.log.Absence
-	50,  // 40: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
-	47,  // 41: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
-	20,  // 42: lantern.log.Credentials.override:type_name -> lantern.log.Override
-	50,  // 43: lantern.log.Override.signed:type_name -> lantern.signal.Grants
-	55,  // 44: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
-	50,  // 45: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
-	21,  // 46: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
-	41,  // 47: lantern.log.Override.set_us:type_name -> lantern.log.Override.SetUsEntry
-	55,  // 48: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
-	50,  // 49: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
-	42,  // 50: lantern.log.Superseded.given_us:type_name -> lantern.log.Superseded.GivenUsEntry
-	56,  // 51: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
-	50,  // 52: lantern.log.Guest.grants:type_name -> lantern.signal.Grants
-	27,  // 53: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
-	28,  // 54: lantern.log.Progress.slots:type_name -> lantern.log.Slot
-	31,  // 55: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
-	30,  // 56: lantern.log.Slot.media:type_name -> lantern.log.Block
-	30,  // 57: lantern.log.Slot.rtx:type_name -> lantern.log.Block
-	30,  // 58: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
-	29,  // 59: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
-	18,  // 60: lantern.log.State.settings:type_name -> lantern.log.Settings
-	39,  // 61: lantern.log.State.members:type_name -> lantern.log.Member
-	57,  // 62: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	38,  // 63: lantern.log.State.commands:type_name -> lantern.log.Command
-	58,  // 64: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
-	37,  // 65: lantern.log.State.removals:type_name -> lantern.log.Removal
-	36,  // 66: lantern.log.State.formers:type_name -> lantern.log.Former
-	54,  // 67: lantern.log.State.policy:type_name -> lantern.signal.Policy
-	23,  // 68: lantern.log.State.guests:type_name -> lantern.log.Guest
-	15,  // 69: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
-	35,  // 70: lantern.log.State.breaks:type_name -> lantern.log.Break
-	36,  // 71: lantern.log.State.decided:type_name -> lantern.log.Former
-	56,  // 72: lantern.log.State.returning:type_name -> lantern.signal.Guest
-	34,  // 73: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
-	36,  // 74: lantern.log.State.sleepers:type_name -> lantern.log.Former
-	33,  // 75: lantern.log.State.tenures:type_name -> lantern.log.Tenure
-	36,  // 76: lantern.log.State.continued:type_name -> lantern.log.Former
-	10,  // 77: lantern.log.State.saved:type_name -> lantern.log.Saved
-	9,   // 78: lantern.log.State.recordings:type_name -> lantern.log.Recording
-	3,   // 79: lantern.log.State.passes:type_name -> lantern.log.KeptPass
-	24,  // 80: lantern.log.State.stay_exits:type_name -> lantern.log.Exit
-	24,  // 81: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
-	11,  // 82: lantern.log.State.timeline:type_name -> lantern.log.Timeline
-	59,  // 83: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
-	43,  // 84: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
-	20,  // 85: lantern.log.Former.override:type_name -> lantern.log.Override
-	60,  // 86: lantern.log.Former.silenced:type_name -> lantern.signal.Source
-	50,  // 87: lantern.log.Former.grants:type_name -> lantern.signal.Grants
-	44,  // 88: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
-	46,  // 89: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	49,  // 90: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	19,  // 91: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	61,  // 92: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	27,  // 93: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	20,  // 94: lantern.log.Member.override:type_name -> lantern.log.Override
-	60,  // 95: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	60,  // 96: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	62,  // 97: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
-	6,   // 98: lantern.log.Member.tally:type_name -> lantern.log.Tally
-	45,  // 99: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
-	22,  // 100: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
-	22,  // 101: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
-	102, // [102:102] is the sub-list for method output_type
-	102, // [102:102] is the sub-list for method input_type
-	102, // [102:102] is the sub-list for extension type_name
-	102, // [102:102] is the sub-list for extension extendee
-	0,   // [0:102] is the sub-list for field type_name
+	38,  // 13: lantern.log.Entry.restored:type_name -> lantern.log.Removals
+	4,   // 14: lantern.log.Entry.arrived:type_name -> lantern.log.Movers
+	49,  // 15: lantern.log.Entry.summaries:type_name -> lantern.signal.Summary
+	36,  // 16: lantern.log.Entry.brought:type_name -> lantern.log.Former
+	50,  // 17: lantern.log.Entry.sender:type_name -> lantern.signal.Participant
+	14,  // 18: lantern.log.Entry.stays:type_name -> lantern.log.Stay
+	13,  // 19: lantern.log.Entry.saving:type_name -> lantern.log.Saving
+	8,   // 20: lantern.log.Entry.scene:type_name -> lantern.log.Scene
+	20,  // 21: lantern.log.Moving.override:type_name -> lantern.log.Override
+	50,  // 22: lantern.log.Pass.participant:type_name -> lantern.signal.Participant
+	51,  // 23: lantern.log.Pass.grants:type_name -> lantern.signal.Grants
+	36,  // 24: lantern.log.Pass.decided:type_name -> lantern.log.Former
+	2,   // 25: lantern.log.KeptPass.pass:type_name -> lantern.log.Pass
+	41,  // 26: lantern.log.Movers.people:type_name -> lantern.log.Movers.Mover
+	6,   // 27: lantern.log.Tallies.tallies:type_name -> lantern.log.Tally
+	52,  // 28: lantern.log.Tally.freezes:type_name -> lantern.signal.Freezes
+	7,   // 29: lantern.log.Tally.usage:type_name -> lantern.log.Usage
+	53,  // 30: lantern.log.Scene.roster:type_name -> lantern.signal.Roster
+	54,  // 31: lantern.log.Recording.shown:type_name -> lantern.admin.Recording
+	55,  // 32: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
+	11,  // 33: lantern.log.Saved.timeline:type_name -> lantern.log.Timeline
+	12,  // 34: lantern.log.Timeline.started:type_name -> lantern.log.Moment
+	12,  // 35: lantern.log.Timeline.detached:type_name -> lantern.log.Moment
+	12,  // 36: lantern.log.Timeline.ended:type_name -> lantern.log.Moment
+	12,  // 37: lantern.log.Timeline.configured:type_name -> lantern.log.Moment
+	10,  // 38: lantern.log.Saving.saved:type_name -> lantern.log.Saved
+	51,  // 39: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
+	17,  // 40: lantern.log.Presence.absences:type_name -> lantern.log.Absence
+	51,  // 41: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
+	48,  // 42: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
+	20,  // 43: lantern.log.Credentials.override:type_name -> lantern.log.Override
+	51,  // 44: lantern.log.Override.signed:type_name -> lantern.signal.Grants
+	56,  // 45: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
+	51,  // 46: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
+	21,  // 47: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
+	42,  // 48: lantern.log.Override.set_us:type_name -> lantern.log.Override.SetUsEntry
+	56,  // 49: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
+	51,  // 50: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
+	43,  // 51: lantern.log.Superseded.given_us:type_name -> lantern.log.Superseded.GivenUsEntry
+	57,  // 52: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
+	51,  // 53: lantern.log.Guest.grants:type_name -> lantern.signal.Grants
+	27,  // 54: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
+	28,  // 55: lantern.log.Progress.slots:type_name -> lantern.log.Slot
+	31,  // 56: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
+	30,  // 57: lantern.log.Slot.media:type_name -> lantern.log.Block
+	30,  // 58: lantern.log.Slot.rtx:type_name -> lantern.log.Block
+	30,  // 59: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
+	29,  // 60: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
+	18,  // 61: lantern.log.State.settings:type_name -> lantern.log.Settings
+	40,  // 62: lantern.log.State.members:type_name -> lantern.log.Member
+	58,  // 63: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	39,  // 64: lantern.log.State.commands:type_name -> lantern.log.Command
+	59,  // 65: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	37,  // 66: lantern.log.State.removals:type_name -> lantern.log.Removal
+	36,  // 67: lantern.log.State.formers:type_name -> lantern.log.Former
+	55,  // 68: lantern.log.State.policy:type_name -> lantern.signal.Policy
+	23,  // 69: lantern.log.State.guests:type_name -> lantern.log.Guest
+	15,  // 70: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
+	35,  // 71: lantern.log.State.breaks:type_name -> lantern.log.Break
+	36,  // 72: lantern.log.State.decided:type_name -> lantern.log.Former
+	57,  // 73: lantern.log.State.returning:type_name -> lantern.signal.Guest
+	34,  // 74: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
+	36,  // 75: lantern.log.State.sleepers:type_name -> lantern.log.Former
+	33,  // 76: lantern.log.State.tenures:type_name -> lantern.log.Tenure
+	36,  // 77: lantern.log.State.continued:type_name -> lantern.log.Former
+	10,  // 78: lantern.log.State.saved:type_name -> lantern.log.Saved
+	9,   // 79: lantern.log.State.recordings:type_name -> lantern.log.Recording
+	3,   // 80: lantern.log.State.passes:type_name -> lantern.log.KeptPass
+	24,  // 81: lantern.log.State.stay_exits:type_name -> lantern.log.Exit
+	24,  // 82: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
+	11,  // 83: lantern.log.State.timeline:type_name -> lantern.log.Timeline
+	60,  // 84: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
+	44,  // 85: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
+	20,  // 86: lantern.log.Former.override:type_name -> lantern.log.Override
+	61,  // 87: lantern.log.Former.silenced:type_name -> lantern.signal.Source
+	51,  // 88: lantern.log.Former.grants:type_name -> lantern.signal.Grants
+	45,  // 89: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
+	37,  // 90: lantern.log.Removals.removals:type_name -> lantern.log.Removal
+	47,  // 91: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	50,  // 92: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	19,  // 93: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	62,  // 94: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	27,  // 95: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	20,  // 96: lantern.log.Member.override:type_name -> lantern.log.Override
+	61,  // 97: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	61,  // 98: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	63,  // 99: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
+	6,   // 100: lantern.log.Member.tally:type_name -> lantern.log.Tally
+	46,  // 101: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
+	22,  // 102: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
+	22,  // 103: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
+	104, // [104:104] is the sub-list for method output_type
+	104, // [104:104] is the sub-list for method input_type
+	104, // [104:104] is the sub-list for extension type_name
+	104, // [104:104] is the sub-list for extension extendee
+	0,   // [0:104] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -5585,17 +5652,18 @@ func file_logpb_entry_proto_init() {
 		(*Entry_Tallies)(nil),
 		(*Entry_LapsedThroughUs)(nil),
 		(*Entry_EmptyS)(nil),
+		(*Entry_Restored)(nil),
 		(*Entry_ExpectsMovers)(nil),
 		(*Entry_Arrived)(nil),
 	}
-	file_logpb_entry_proto_msgTypes[39].OneofWrappers = []any{}
+	file_logpb_entry_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_entry_proto_rawDesc), len(file_logpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -122,6 +122,17 @@ recorder:
   nodeSelector: {}
   tolerations: []
 
+# Backups of saved rooms and removals. They need the secrets lantern-admin and lantern-backup. See docs/backups.md.
+backup:
+  # As for cron, such as "17 * * * *". Empty for none.
+  schedule: ""
+  # The gateways' URL, under a name that their certificate has.
+  gateway: ""
+  bucket:
+    # s3://BUCKET/PREFIX
+    url: ""
+    endpoint: ""
+
 monitoring:
   # Adds a PodMonitor and the alerts, for the Prometheus operator.
   enabled: false

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -100,8 +101,8 @@ func describeAPI(t *testing.T) any {
 	s, paths := &schemas{t: t, named: object{}, sources: map[string]linker.File{}}, map[string]object{}
 	for pattern := range routes {
 		method, path, _ := strings.Cut(pattern, " ")
-		if path == VacanciesPath || path == ReportPath {
-			continue // These are for lantern's own recorders.
+		if slices.Contains([]string{VacanciesPath, ReportPath, BackupPath, BackupStoredPath, RestorePath}, path) {
+			continue // These are for lantern's own recorders and commands.
 		}
 		if paths[path] == nil {
 			paths[path] = object{}

@@ -54,6 +54,10 @@ var routes = map[string]route{
 	"GET /v1/recordings":             to((*call).listRecordings, "room"),
 	"GET /v1/recordings/{recording}": to((*call).showRecording, "room"),
 
+	"GET " + BackupPath:        to((*call).backUp, "page"),
+	"POST " + BackupStoredPath: to((*call).noteBackup, ""),
+	"POST " + RestorePath:      to((*call).restore, ""),
+
 	"GET " + VacanciesPath: to((*call).listVacancies, ""),
 	"POST " + ReportPath:   to((*call).takeReport, ""),
 }

@@ -31,6 +31,9 @@ func Elapsed(now time.Time) time.Duration { return max(0, now.Sub(generationZero
 // GenerationAt returns the lowest generation, or era, that a store begins at a time.
 func GenerationAt(now time.Time) uint32 { return uint32(Elapsed(now) / time.Second) }
 
+// StartOfEra returns about when an era began, by the wall clock of the node that began it.
+func StartOfEra(era uint32) time.Time { return generationZero.Add(time.Duration(era) * time.Second) }
+
 // EraOf returns the era in which a claim was made. Earlier builds named it only in a log's first claim.
 func EraOf(claim *logpb.Claim) uint32 {
 	return cmp.Or(claim.GetEra(), Epoch(claim.GetEpoch()).Generation())

@@ -114,15 +114,22 @@ func putOut(departed *logpb.Former, in epochs.MeetingID) *logpb.Former {
 // Barred reports whether a removal keeps a token out of the meeting, or out of the one that its join would start.
 func (e *Entrance) Barred(identity string, issuedUs int64, now time.Duration) bool {
 	removal := e.removals[identity]
-	if e.meetings.Ended() && !carriesOver(removal, now.Microseconds()) {
+	if e.meetings.Ended() && !CarriesOver(removal, now.Microseconds()) {
 		return false
 	}
 	return removal != nil && issuedUs <= removal.CutoffUs
 }
 
-// carriesOver reports whether a removal holds in a meeting that starts now.
-func carriesOver(removal *logpb.Removal, nowUs int64) bool {
+// CarriesOver reports whether a removal holds in a meeting that starts now.
+func CarriesOver(removal *logpb.Removal, nowUs int64) bool {
 	return max(removal.GetExpiresUs(), removal.GetUntilUs()) > nowUs
+}
+
+// ApplyRestored adds a backup's removals, where the log has none of its own.
+func (e *Entrance) ApplyRestored(removals []*logpb.Removal) {
+	for _, removal := range removals {
+		e.removals[removal.Identity] = cmp.Or(e.removals[removal.Identity], removal)
+	}
 }
 
 // ApplyReadmission lifts a removal.
@@ -138,7 +145,7 @@ func (e *Entrance) CanRemove(identity string) bool {
 
 func (e *Entrance) expireRemovals(nowUs int64) {
 	for identity, removal := range e.removals {
-		if !carriesOver(removal, nowUs) {
+		if !CarriesOver(removal, nowUs) {
 			delete(e.removals, identity)
 		} else if removal.ExpiresUs <= nowUs && !e.tracksIdentities() {
 			e.removals[identity] = proto.CloneOf(removal)

@@ -17,6 +17,8 @@ type call struct {
 	clearance *clusterpb.Clearance
 	// obstacle is why the shard refused an operator's call, or nil.
 	obstacle error
+	// outcomes are those of a RestoreRooms.
+	outcomes []clusterpb.RestoreRooms_Outcome
 	// subscribed means that a gateway's Sync has had its Directory already.
 	subscribed bool
 }
@@ -50,6 +52,8 @@ func (t *Term) decide(c *call) {
 		c.obstacle = t.startList(kind.StartList, c.from.Hello)
 	case *clusterpb.ToStore_FinishUpgrade:
 		c.obstacle = t.finishUpgrade()
+	case *clusterpb.ToStore_RestoreRooms:
+		t.restore(c, kind.RestoreRooms)
 	case *clusterpb.ToStore_Drain:
 		if !t.drain(kind.Drain) {
 			c.failure = clusterpb.Reply_FAILURE_NOT_FOUND
@@ -95,7 +99,7 @@ func (t *Term) drain(m *clusterpb.Drain) (found bool) {
 }
 
 func (t *Term) answer(r *round) {
-	rooms := sync.OnceValue(t.roomStatus)
+	rooms := sync.OnceValue(func() []*clusterpb.RoomStatus { return t.roomStatus(false) })
 	for _, c := range r.calls {
 		if c.from.gone() {
 			continue
@@ -121,8 +125,8 @@ func (t *Term) answer(r *round) {
 		case *clusterpb.ToStore_Locate:
 			t.locate(kind.Locate.GetRoom(), reply)
 			c.from.reply(reply)
-		case *clusterpb.ToStore_FinishUpgrade, *clusterpb.ToStore_SealShard, *clusterpb.ToStore_StartList:
-			reply.Shard = t.describe()
+		case *clusterpb.ToStore_FinishUpgrade, *clusterpb.ToStore_SealShard, *clusterpb.ToStore_StartList, *clusterpb.ToStore_RestoreRooms:
+			reply.Shard, reply.Restored = t.describe(), c.outcomes
 			if c.obstacle != nil {
 				reply.Failure, reply.Obstacle = clusterpb.Reply_FAILURE_REFUSED, c.obstacle.Error()
 			}

@@ -34,7 +34,7 @@ func (s *service) endMeeting(from *Peer, position uint64, entries ...[]byte) {
 
 func (s *service) expectListed(want int) {
 	s.Helper()
-	if rooms, counted := s.term.roomStatus(), s.term.workerStatus()[0].GetRooms(); len(rooms) != want || int(counted) != want {
+	if rooms, counted := s.term.roomStatus(false), s.term.workerStatus()[0].GetRooms(); len(rooms) != want || int(counted) != want {
 		s.Fatalf("the worker has %d rooms, and these are listed: %v", counted, rooms)
 	}
 }

@@ -77,6 +77,9 @@ func (t *Term) inspect(r *round, c call, reply *clusterpb.Reply, rooms func() []
 		return
 	}
 	listed := rooms()
+	if c.request.GetInspect().GetWithEnded() {
+		listed = t.roomStatus(true)
+	}
 	t.replyInBulk(c, reply, roomListTopic, len(listed)*roomStatusSize, func() {
 		reply.Shard, shard.Rooms = shard, slices.Clone(listed)
 		slices.SortFunc(shard.Rooms, func(a, b *clusterpb.RoomStatus) int { return cmp.Compare(a.GetRoom(), b.GetRoom()) })
@@ -114,10 +117,10 @@ func (t *Term) linked(workers []*clusterpb.WorkerStatus) (names []string) {
 	return names
 }
 
-func (t *Term) roomStatus() []*clusterpb.RoomStatus {
+func (t *Term) roomStatus(withEnded bool) []*clusterpb.RoomStatus {
 	status := make([]*clusterpb.RoomStatus, 0, t.table.Len())
 	for room := range t.table.Rooms() {
-		if !room.Ended {
+		if withEnded || !room.Ended {
 			status = append(status, &clusterpb.RoomStatus{
 				Room: room.Name, Claim: room.Claim, Position: room.End,
 				Participants: room.Participants, Quarantined: t.placed(room.Name) && t.Placer.Quarantined(room.Name),

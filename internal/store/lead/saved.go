@@ -19,8 +19,8 @@ func (t *Term) save(room string, saving *logpb.Saving) {
 	case saving == nil:
 	case saving.GetSaved() != nil:
 		t.pendingBatch.Save(room, mustMarshal(saving.GetSaved()))
-	case t.savedNow(room) != nil:
-		t.pendingBatch.Unsave(room)
+	default:
+		t.pendingBatch.DeleteSaved(room)
 	}
 }
 

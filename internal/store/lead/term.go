@@ -56,7 +56,7 @@ type Term struct {
 	cfg          Config
 	table        *roomlog.Table
 	pendingBatch *roomlog.PendingBatch
-	now          time.Time
+	began, now   time.Time
 
 	directory directory
 	workers   subscribers
@@ -140,6 +140,7 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 		directory:    newDirectory(table, queue, cfg.History),
 		Placer:       placement.New(now, table, cfg.Outage),
 		cfg:          cfg,
+		began:        now,
 		table:        table,
 		pendingBatch: pendingBatch,
 		refusals:     refusals{inherited: table.Header().Refused},

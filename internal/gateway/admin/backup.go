@@ -1,0 +1,159 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/replica"
+	"github.com/lanternwork/lantern/internal/version"
+	"github.com/lanternwork/lantern/proto/adminpb"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// The paths that `lantern backup` and `lantern restore` call. They are not for apps.
+const (
+	BackupPath       = "/v1/backup"
+	BackupStoredPath = "/v1/backup/stored"
+	RestorePath      = "/v1/restore"
+)
+
+const (
+	// A part has the removals of logsInPart logs, of which logsAtOnce are read at a time.
+	logsInPart, logsAtOnce = 256, 4
+	// removalsInRoom keeps each BackupRoom well within the body of a call.
+	removalsInRoom = 100
+)
+
+var lastBackup = promauto.NewGauge(prometheus.GaugeOpts{
+	Name: "lantern_gateway_last_backup_timestamp_seconds", Help: "When a backup through this gateway was last stored, or 0.",
+})
+
+func (c *call) noteBackup() (*adminpb.BackupStored, error) {
+	lastBackup.SetToCurrentTime()
+	return new(adminpb.BackupStored), nil
+}
+
+// backupPage is a place in a backup, which has each shard's saved rooms and then its logs.
+type backupPage struct {
+	shard  int
+	inLogs bool
+	// from is a page of saved rooms, or the name of the last log that was read.
+	from string
+}
+
+func (p backupPage) String() string { return fmt.Sprintf("%d-%t-%s", p.shard, p.inLogs, p.from) }
+
+func (c *call) readBackupPage() (page backupPage, err error) {
+	if !c.query.Has("page") {
+		return page, nil
+	}
+	if words := strings.SplitN(c.query.Get("page"), "-", 3); len(words) == 3 {
+		page.shard, err = strconv.Atoi(words[0])
+		page.inLogs, page.from = words[1] == "true", words[2]
+		if err == nil && page.shard >= 0 && page.shard < c.Store.Count() {
+			return page, nil
+		}
+	}
+	return page, refusal(signalpb.Error_CODE_INVALID, "page must be the next_page of an earlier answer")
+}
+
+func (c *call) backUp() (*adminpb.BackupPart, error) {
+	page, err := c.readBackupPage()
+	if err != nil {
+		return nil, err
+	}
+	leader := c.Store.LastHeartbeat(page.shard)
+	if err := c.Store.Outage(page.shard); err != nil || leader == nil {
+		return nil, refusal(signalpb.Error_CODE_UNAVAILABLE, "shard %d cannot be read now", page.shard)
+	}
+	if c.Store.Version(page.shard) < version.Backups {
+		return nil, rejection(room.TooNew("a backup can be made"))
+	}
+	taken := timestamppb.New(time.UnixMicro(c.Store.Time(page.shard).Microseconds()))
+	part := &adminpb.BackupPart{Source: &adminpb.BackupSource{Store: leader.GetStore(), Era: leader.GetEra(), Taken: taken}}
+	read := c.backUpSaved
+	if page.inLogs {
+		read = c.backUpLogs
+	}
+	next, err := read(page, part)
+	if next.shard < c.Store.Count() {
+		part.NextPage = next.String()
+	}
+	return part, err
+}
+
+func (c *call) backUpSaved(page backupPage, into *adminpb.BackupPart) (next backupPage, err error) {
+	from, _ := strconv.ParseUint(page.from, 10, 32) // The first page has no number.
+	listed, err := c.savedFrom(page.shard, uint32(from))
+	if err == nil {
+		err = c.dropPassedOn(listed, page.shard, uint32(from))
+	}
+	for _, stored := range listed.GetSaved() {
+		saved := storedRoom(stored)
+		saved.Name = ""
+		into.Rooms = append(into.Rooms, &adminpb.BackupRoom{Name: stored.GetRoom(), Saved: saved})
+	}
+	if listed.GetSavedNext() == 0 {
+		return backupPage{shard: page.shard, inLogs: true}, err
+	}
+	return backupPage{shard: page.shard, from: fmt.Sprint(listed.GetSavedNext())}, err
+}
+
+func (c *call) backUpLogs(page backupPage, into *adminpb.BackupPart) (next backupPage, err error) {
+	question := &clusterpb.Inspect{WithRooms: true, WithEnded: true}
+	reply, err := c.askShard(c.Context(), page.shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Inspect{Inspect: question}})
+	if err != nil {
+		return next, err
+	}
+	logs := slices.DeleteFunc(reply.GetShard().GetRooms(), func(r *clusterpb.RoomStatus) bool { return r.GetRoom() <= page.from })
+	next = backupPage{shard: page.shard + 1}
+	if len(logs) > logsInPart {
+		logs = logs[:logsInPart]
+		next = backupPage{shard: page.shard, inLogs: true, from: logs[logsInPart-1].GetRoom()}
+	}
+	found, reads := make([][]*adminpb.BackupRoom, len(logs)), new(errgroup.Group)
+	reads.SetLimit(logsAtOnce)
+	for i, log := range logs {
+		reads.Go(func() (err error) {
+			found[i], err = c.removalsOf(log.GetRoom())
+			return err
+		})
+	}
+	err = reads.Wait()
+	into.Rooms = slices.Concat(found...)
+	return next, err
+}
+
+func (c *call) removalsOf(name string) (rooms []*adminpb.BackupRoom, err error) {
+	log, err := c.read(c.Context(), &clusterpb.Read{Room: name, WithSnapshot: true, WithoutHistory: true})
+	if errors.Is(err, ErrNoRoom) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	state, err := replica.Load(log)
+	if err != nil {
+		return nil, fmt.Errorf("room %q: %w", name, err)
+	}
+	for removals := range slices.Chunk(state.RemovalsInForce(c.clock(name)), removalsInRoom) {
+		kept := &adminpb.BackupRoom{Name: name}
+		for _, removal := range removals {
+			encoded, _ := proto.Marshal(removal) // It was decoded from a log.
+			kept.Removals = append(kept.Removals, encoded)
+		}
+		rooms = append(rooms, kept)
+	}
+	return rooms, nil
+}

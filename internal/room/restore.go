@@ -1,0 +1,75 @@
+package room
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room/joining"
+	"github.com/lanternwork/lantern/internal/version"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// RemovalsInForce returns what a backup keeps of a log.
+func (s *State) RemovalsInForce(now time.Duration) (all []*logpb.Removal) {
+	for _, identity := range s.Removed() {
+		if removal := s.Removal(identity); !s.Ended() || joining.CarriesOver(removal, now.Microseconds()) {
+			all = append(all, removal)
+		}
+	}
+	return all
+}
+
+// restore returns the entries that give a log a backup's saved settings or its removals, where the log has nothing newer.
+func (s *State) restore(command *clusterpb.Command) (entries []*logpb.Entry) {
+	m, refusal := command.Restore, refuse(signalpb.Error_CODE_CONFLICT, "the room has newer state than the backup")
+	switch began := s.history().GetSinceUs(); {
+	case s.Version() < version.Backups:
+		refusal = TooNew("a backup can be restored")
+	case began != 0 && began < m.TakenUs: //mutant:restore-spares-old-log
+	case m.Saved != nil:
+		entries = s.restoreSaved(m.Saved)
+	default:
+		entries = s.restoreRemovals(m.Removals)
+	}
+	if len(entries) == 0 {
+		entries = []*logpb.Entry{{Event: Rejection(refusal)}}
+	}
+	entries[len(entries)-1].Command = command.Id
+	return entries
+}
+
+// restoreSaved also gives the settings to a meeting that a join has begun without them, unless somebody has set that one's own.
+func (s *State) restoreSaved(saved *logpb.Saved) []*logpb.Entry {
+	if s.saved != nil {
+		return nil
+	}
+	saving := &logpb.Saving{Saved: settingsOnly(saved)}
+	if s.Ended() || s.history().GetConfigured() != nil {
+		return []*logpb.Entry{{Saving: saving}}
+	}
+	policy := &signalpb.Event{Kind: &signalpb.Event_Policy{Policy: changedPolicy(s.Policy(), saved.Policy)}}
+	metadata := &signalpb.Event{Kind: &signalpb.Event_Metadata{Metadata: &signalpb.Metadata{Value: saved.Metadata}}}
+	return []*logpb.Entry{{Event: policy}, {Event: metadata, Saving: saving}}
+}
+
+// restoreRemovals also puts out anybody who has got in with a token that one of them bars.
+func (s *State) restoreRemovals(removals []*logpb.Removal) (entries []*logpb.Entry) {
+	restored := new(logpb.Removals)
+	for _, removal := range removals {
+		hasSpace := len(s.Removed())+len(restored.Removals) < joining.MaxRemovals
+		if s.Removal(removal.Identity) != nil || !hasSpace {
+			continue
+		}
+		restored.Removals = append(restored.Removals, removal)
+	}
+	if len(restored.Removals) == 0 {
+		return nil
+	}
+	for _, removal := range restored.Removals {
+		if m := s.Identified(removal.Identity); m != nil && m.Credentials.GetIssuedUs() <= removal.CutoffUs {
+			entries = append(entries, s.Dismiss(m.Participant.Id, signalpb.Leave_REASON_REMOVED))
+		}
+	}
+	return append(entries, &logpb.Entry{Detail: &logpb.Entry_Restored{Restored: restored}})
+}

@@ -1,0 +1,70 @@
+package lead
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+func TestAShardThatKeptItsDisksTakesOnlySettingsThatAreNewerThanItsOwn(t *testing.T) {
+	s := newService(t)
+	s.term.pendingBatch.Header.Upgrade()
+	s.term.pendingBatch.Save("r", mustMarshal(&logpb.Saved{Metadata: "on the disk"}))
+	written := s.now
+	for range 10 {
+		s.commit()
+	}
+	for _, c := range []struct {
+		name    string
+		taken   time.Time
+		missing bool
+		want    clusterpb.RestoreRooms_Outcome
+	}{
+		{"absent", s.now, false, clusterpb.RestoreRooms_OUTCOME_LEFT_OUT},
+		{"absent", s.now, true, clusterpb.RestoreRooms_OUTCOME_SAVED},
+		{"r", written, true, clusterpb.RestoreRooms_OUTCOME_KEPT},
+		{"r", s.now, false, clusterpb.RestoreRooms_OUTCOME_SAVED},
+		{"r", s.now, false, clusterpb.RestoreRooms_OUTCOME_NOT_NEEDED},
+	} {
+		backedUp := &clusterpb.SavedRoom{Room: c.name, Saved: &logpb.Saved{Metadata: "in the backup"}, ExpiresUs: c.taken.Add(roomlog.SavedFor).UnixMicro()}
+		asked := call{request: new(clusterpb.ToStore)}
+		s.term.restore(&asked, &clusterpb.RestoreRooms{Rooms: []*clusterpb.SavedRoom{backedUp}, TakenUs: c.taken.UnixMicro(), Missing: c.missing})
+		has := s.term.savedNow(c.name).GetMetadata() == "in the backup"
+		if isLeft := c.want == clusterpb.RestoreRooms_OUTCOME_LEFT_OUT || c.want == clusterpb.RestoreRooms_OUTCOME_KEPT; asked.outcomes[0] != c.want || has == isLeft {
+			t.Errorf("%+v: got %v, and the shard has the backup's settings: %t", c, asked.outcomes[0], has)
+		}
+	}
+}
+
+func TestAWorkerThatDiesInAnOutageIsNotBilledForIt(t *testing.T) {
+	s, workers := withStandby(t)
+	s.startMeeting(workers[0])
+	began := s.now
+	s.now = s.now.Add(time.Hour)
+	s.term = New(s.now, s.table, Config{Retention: time.Minute, Outage: time.Hour})
+	s.term.Begin(s.now, s.now.UnixMicro())
+	for led := time.Second; s.table.Room("r").Claim.GetEpoch() == 1; led += s.step {
+		if led > time.Minute {
+			t.Fatal("the room has no new owner")
+		}
+		s.view[0].Silence = led // A leader counts only the silence that it has listened to.
+		s.conclude()
+		s.beginNext()
+	}
+
+	state := room.Restore(new(logpb.State))
+	state.Claim(&logpb.Claim{Epoch: 1})
+	state.Add(room.Open(room.Version))
+	state.Add(&logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Joined{Joined: &signalpb.Participant{Id: 1, Identity: "ada"}}}})
+	usage := &logpb.Usage{DownlinkRate: 1000, ToMs: began.Add(-10 * time.Second).UnixMilli()}
+	state.Add(&logpb.Entry{Detail: &logpb.Entry_Tallies{Tallies: &logpb.Tallies{Tallies: []*logpb.Tally{{Participant: 1, Usage: usage}}}}})
+	state.Claim(s.table.Room("r").Claim)
+	if got := state.Member(1).GetTally().GetUsage().GetDownlink(); got < 9000 || got > 11_000 {
+		t.Errorf("10 s at 1,000 bytes a second, and an outage, are billed as %d", got)
+	}
+}

@@ -1,0 +1,45 @@
+# Backups
+
+## The problem
+
+The manual forbade backups, since a copy of a disk holds keys and packet indexes that must never be used again. A model that tested outages lost every disk, and found 20 of 20 locked rooms open. Running meetings now hand their state to the new era, but a saved room between meetings is on no worker.
+
+## What goes in
+
+| Option | Verdict |
+| --- | --- |
+| Copy the Raft log or a data directory | It brings back keys, epochs and index ranges, and can only replace a whole shard |
+| Saved rooms and removals, read through a gateway and offered back room by room | Chosen. Nothing in it bears on P3 or P4, and it fits a cluster with other shards |
+| Add the locks of running meetings | A meeting that outlives the loss keeps its own. One that does not has nobody left inside to unlock it |
+
+A file is a gzip stream of parts, of which only the last names no next page. gzip's checksum finds damage, and that last part finds a cut between two streams.
+
+## Never replacing newer state
+
+The hard case is absence: a room that the store lacks was either lost or deleted.
+
+| Option | Verdict |
+| --- | --- |
+| Bring back whatever is missing | A restore on a sound shard would undo every deletion since the backup. It is now `--missing` |
+| A tombstone for every deletion, kept as long as saved rooms | An app that makes and deletes 40,000 rooms an hour would leave 86 million |
+| Bring back missing rooms only to a shard that has begun on empty disks since, and keep tombstones for its first 7 days | Chosen. A tombstone is a saved room under a name that no room can have, so it expires and is compacted as they are, with no new format |
+
+A saved room's expiry says when it was last written, so no new field was needed to tell an old disk's settings from newer ones. Each part is dated by its own shard's clock. On a shard that began on empty disks, the write must also be older than the era, since that shard's clock may be new.
+
+Rooms without a log are saved by the store, about 140 in a call, through the same clearances as any new name. Rooms with a log, and all removals, go through the room's owner as a command, since only an owner may write a log.
+
+## What the review changed
+
+A model read the design before it was built.
+
+- A scheduled backup just after a loss is nearly empty, and would have been "the latest". A backup now replaces no file, and a restore says when no shard has been lost since its file.
+- The design skipped a room that had been configured since the loss. One moderator's change to one meeting would then have left the room unsaved and open for good. The settings are now always saved, and only that meeting keeps its own.
+- One time for all shards compared their clocks.
+- A restore of the wrong, older file blocked the right one.
+- Counts alone would have let an operator believe that the locks were back, so the command names the rooms that it has left.
+
+Left as they are: a second era within the 7 days makes the shard forget that it began empty, and a shard that is founded again with a clock that is slower than the backup's age takes a new log for one that outlived the loss. Both leave rooms out, and say so. Only the first is mended by `--missing`.
+
+## Cost
+
+On a busy machine, a million rooms took 30 s to back up and 17 s to restore. The backup reads one page of 64 KiB at a time, at the store's lowest priority, and nothing was tried to speed it up. It replays every log to find removals, which was not timed at 40,000 rooms.
