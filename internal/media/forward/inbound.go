@@ -91,7 +91,7 @@ func (in *inbound) progress(now time.Duration) *logpb.Inbound {
 	if !changed {
 		return nil
 	}
-	in.tally.logged = in.tally.offset
+	in.tally.logged, in.tally.raised = in.tally.offset, false
 	return &logpb.Inbound{
 		Ssrc: in.ssrc, Mid: in.mid, Rid: in.rid, Rtx: in.rtx, ParameterSets: in.parameterSets,
 		Index: in.logged.index, Timestamp: in.logged.timestamp, TimeUs: in.logged.at.Microseconds(), Paused: in.paused && !in.unproven,

@@ -120,6 +120,7 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 	if first && m.standard() {
 		in.tally.first = cmp.Or(in.tally.first, at, 1)
 	}
+	in.tally.came++
 	m.Hear(now)
 	u.began = cmp.Or(u.began, now)
 	m.fetcher.heard(now)

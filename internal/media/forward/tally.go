@@ -19,6 +19,9 @@ type tally struct {
 	offset time.Duration
 	// logged is the offset that the log was told of.
 	logged time.Duration
+	// came counts the stream's packets under this owner, and raised says that the log has yet to hear of a higher first.
+	came   uint32
+	raised bool
 	// newFrom is an index that the stream had not reached at the takeover, or 0.
 	newFrom uint64
 }
@@ -28,6 +31,9 @@ func (in *inbound) noteReport(made time.Duration, packets uint32, now time.Durat
 	t := &in.tally
 	if in.layer == nil || in.rtx || !in.layer.track.publisher.standard() {
 		return
+	}
+	if !in.unproven && !in.layer.track.publisher.uplink.inherited {
+		t.noteSkips(packets, in.indexes.Highest())
 	}
 	// ffmpeg reports before its first packet, and then not for 5 s.
 	next, begun := t.first+uint64(packets), in.newest.at != 0
@@ -50,9 +56,16 @@ func (in *inbound) noteReport(made time.Duration, packets uint32, now time.Durat
 	}
 }
 
+// noteSkips takes a report's count. One that covers all that came, and still falls short of the highest index, is from a sender that has skipped some.
+func (t *tally) noteSkips(packets uint32, highest uint64) {
+	if t.first != 0 && t.came > 0 && packets >= t.came && t.first+uint64(packets) <= highest {
+		t.first, t.raised = highest+1-uint64(packets), true
+	}
+}
+
 func (t *tally) showsNew(index uint64) bool { return t.newFrom != 0 && index >= t.newFrom }
 
-// stale reports that the log is wrong about whether the reports can be used, or about the sender's clock.
+// stale reports that the log is wrong about whether the reports can be used, about the first index, or about the sender's clock.
 func (t *tally) stale() bool {
-	return (t.logged == 0) != (t.offset == 0) || (t.offset-t.logged).Abs() > maxLate
+	return t.raised || (t.logged == 0) != (t.offset == 0) || (t.offset-t.logged).Abs() > maxLate
 }
