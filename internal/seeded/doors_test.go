@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/worker/owner"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -188,11 +187,14 @@ func TestANewOwnerGoesOnWithAnEmptyMeetingsWait(t *testing.T) {
 
 // Its answer names the first worker's certificate.
 func TestAnEncoderOutlastsAMoveBeforeItsHandshake(t *testing.T) {
-	knownbug.Expect(t, "it must make a new offer: got true")
 	atDesk(t, func(d *desk) {
-		d.join(d.encoder()).hangUp()
+		first := d.join(d.encoder())
+		first.hangUp()
 		d.move((*Worker).Kill)
 		d.w.Run(2 * time.Second)
 		expect(t, "it must make a new offer", d.state().Identified("encoder") == nil, false)
+		expect(t, "the certificate", string(d.owner().Plane.Certificate.Fingerprint()), string(first.attached.Route.Fingerprint))
+		d.w.Run(7 * time.Second)
+		expect(t, "it is waited for, long after a handshake's time", d.state().Identified("encoder") != nil, false)
 	})
 }

@@ -23,7 +23,8 @@ import (
 )
 
 const (
-	timeout = 10 * time.Second
+	// Timeout is the longest that a handshake may take.
+	Timeout = 10 * time.Second
 	// flightInterval is the first wait before a flight is sent again; it doubles.
 	flightInterval = 200 * time.Millisecond
 	// maxBacklog is in datagrams.
@@ -41,7 +42,9 @@ type Client struct {
 	Fingerprint []byte
 	// Passive says that it waits for the worker to begin. It then sends the last flight itself.
 	Passive bool
-	Send    func(datagram []byte)
+	// Shared is the certificate to show it, or nil for the Server's own.
+	Shared *Shared
+	Send   func(datagram []byte)
 	// One of these is called at the end. The last flight has not been sent.
 	Agreed func(keys index.Material, lastFlight [][]byte)
 	Failed func(error)
@@ -100,9 +103,13 @@ func (s *Server) Start(client Client) Session {
 	h.input.SetLimitCount(maxBacklog)
 	context.AfterFunc(ctx, h.closeConn)
 	go func() {
-		ctx, stop := context.WithTimeout(ctx, timeout)
+		ctx, stop := context.WithTimeout(ctx, Timeout)
 		defer stop()
-		keys, err := h.run(ctx, s.certificate)
+		certificate := s.certificate
+		if client.Shared != nil {
+			certificate = client.Shared.current()
+		}
+		keys, err := h.run(ctx, certificate)
 		h.closeConn()
 		h.passTurn(nil)
 		if err != nil {

@@ -129,7 +129,7 @@ func TestAHandshakeThatIsSentTooMuchEndsAtOnce(t *testing.T) {
 			if errors.Is(err, context.Canceled) {
 				t.Errorf("it failed with no reason for the log: %v", err)
 			}
-		case <-time.After(timeout / 2):
+		case <-time.After(Timeout / 2):
 			t.Errorf("it goes on after %d datagrams of %d bytes", c.datagrams, c.size)
 		}
 	}

@@ -71,7 +71,12 @@ func (p *peer) mayHandshake() bool {
 
 func (p *peer) startHandshake() handshake.Session {
 	part, id := p.partition, p.handle.transport()
+	var shared *handshake.Shared
+	if p.handle.Transport.Unsignalled {
+		shared = part.plane.Certificate
+	}
 	return part.plane.handshaker.Start(handshake.Client{
+		Shared:      shared,
 		Fingerprint: p.handle.Transport.Fingerprint,
 		Passive:     p.handle.Transport.Passive,
 		Send:        func(datagram []byte) { part.post(toPeer{id, sendFlight{datagram}}) },

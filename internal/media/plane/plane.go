@@ -22,6 +22,8 @@ import (
 
 // Plane is the worker's loops, and what they share. Any goroutine may use it once they have been added.
 type Plane struct {
+	// Certificate is shown to unsignalled clients.
+	Certificate *handshake.Shared
 	// PartitionSize is how many people a partition takes before its room gets another.
 	// Only tests change it, and not while another goroutine may connect somebody.
 	PartitionSize int
@@ -57,7 +59,7 @@ type Handshaker interface {
 // New returns a Plane without loops. now is the worker's monotonic clock.
 func New(now func() time.Duration, handshaker Handshaker, keys ice.Keys) *Plane {
 	return &Plane{
-		PartitionSize: partitionSize, now: now, handshaker: handshaker, keys: keys,
+		PartitionSize: partitionSize, now: now, handshaker: handshaker, keys: keys, Certificate: &handshake.Shared{MACs: keys.MACs},
 		directory:  newDirectory(),
 		impairment: impairment{queueDrops: func() float64 { return 0 }}, standby: standby{pairs: ice.NewStandby(rand.Uint64)},
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/media/handshake"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -135,11 +136,10 @@ func (a *attendance) absenceToLog(p *person, window time.Duration) uint32 {
 	return uint32((a.awake - p.absentSince).Truncate(absenceStep) / time.Second)
 }
 
-// needsNewTransport reports that a client's SSRCs have changed, or that it has no keys here and knows only another worker's certificate.
+// needsNewTransport reports that a client's SSRCs have changed, or that it has no keys though it has had time for a handshake here.
+// It had then begun one with an earlier owner, and will not begin again.
 func (a *attendance) needsNewTransport(p *person) bool {
-	// A gateway that has yet to answer the offer comes back within this.
-	const gatewayPatience = 3 * time.Second
-	return p.hasRotated() || !p.keyed && p.routed == 0 && a.awake-p.absentSince > gatewayPatience
+	return p.hasRotated() || !p.keyed && p.routed == 0 && a.awake-p.absentSince > handshake.Timeout
 }
 
 // mayBeThere reports that nothing shows somebody with keys to have gone. Logged is the last such verdict.

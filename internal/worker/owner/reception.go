@@ -359,7 +359,8 @@ func (r *reception) welcomeBack(sessions []*Session) {
 	sessions = slices.DeleteFunc(sessions, (*Session).unbound)
 	welcomes := &clusterpb.Welcomes{Epoch: r.epoch}
 	for _, s := range sessions {
-		if p := s.person; s.batched {
+		// The common fingerprint would replace an unsignalled client's.
+		if p := s.person; s.batched && !p.peer.Transport.Unsignalled {
 			welcomes.Items = append(welcomes.Items, &clusterpb.Welcome{Session: s.id, Participant: p.id, Route: r.transports.ownRoute(p)})
 		} else {
 			s.send(r.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Attached{Attached: r.attached(p)}}))

@@ -133,13 +133,16 @@ func (t *transports) ownRoute(p *person) *signalpb.Route {
 	p.routed = cmp.Or(p.routed, t.clock())
 	route := p.peer.Route()
 	route.Transport, route.Keyed, route.Ssrcs, route.Confirm, route.TransportSequence = p.counter, p.keyed, p.ssrcs, p.confirm, p.sequence
+	if p.peer.Transport.Unsignalled {
+		route.Fingerprint = t.host.Plane.Certificate.Fingerprint()
+	}
 	route.AddedSlots = p.added[:max(len(p.ssrcs)-p.firstAdded, 0)]
 	return route
 }
 
 func (t *transports) route(p *person) *signalpb.Route {
-	route := t.ownRoute(p)
-	proto.Merge(route, t.sharedRoute())
+	route := t.sharedRoute()
+	proto.Merge(route, t.ownRoute(p))
 	return route
 }
 
