@@ -69,6 +69,7 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 - [Naming a history](store-histories.md)
 - [The ids of stores and disks](store-identity.md)
 - [Disks from both sides of a restore](store-branches.md)
+- [A node proves its disk after a crash](store-marks.md)
 - [Owners hand their rooms back after a loss](roll-call.md)
 - [The list of shards, committed in every shard](shard-list.md)
 - [A command gives each shard its place](shard-place.md)

@@ -31,9 +31,9 @@ func newDrill(t *testing.T) *drill { return newDrillWithShards(t, 1) }
 
 func newDrillWithShards(t *testing.T, shards int) *drill { return newDrillWithNodes(t, 3*shards) }
 
-func newDrillWithNodes(t *testing.T, nodes int) *drill {
+func newDrillWithNodes(t *testing.T, nodes int, env ...string) *drill {
 	d := &drill{T: t, cluster: clustertest.Start(t, cluster.Config{
-		StoreNodes: nodes, Gateways: 2, Workers: 2,
+		StoreNodes: nodes, Gateways: 2, Workers: 2, Env: env,
 	})}
 	d.listener = d.join("listener", client.Config{
 		OnFrame:  func(*client.Frame) { d.frames.Add(1) },

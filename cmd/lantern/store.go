@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"os"
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/store"
@@ -14,6 +16,7 @@ type storeCommand struct {
 	Credentials string     `required:"" placeholder:"DIR" help:"The store folder from 'lantern credentials init'."`
 	Name        string     `required:"" help:"This node's name in --peers."`
 	Data        string     `required:"" placeholder:"DIR" help:"Where to keep the log."`
+	RunDir      string     `placeholder:"DIR" help:"A folder on a tmpfs, where the node notes what lets it keep its vote through a crash, or 'none'. The default is systemd's RuntimeDirectory, or else /dev/shm."`
 	Listen      string     `required:"" placeholder:"HOST:PORT" help:"Where to serve workers and gateways."`
 	PeerListen  string     `required:"" placeholder:"HOST:PORT" help:"Where to serve the shard's other nodes."`
 	Peers       peerList   `required:"" mapsep:"," placeholder:"NAME=HOST:PORT,..." help:"Every node of the shard, this one too, and where the others dial it."`
@@ -36,10 +39,14 @@ func (c *storeCommand) Run(ctx context.Context) error {
 	if c.Found {
 		slog.Warn("--found is ignored, and can be removed: a new store is founded with `lantern init`")
 	}
+	c.RunDir = cmp.Or(c.RunDir, os.Getenv("RUNTIME_DIRECTORY"), "/dev/shm")
+	if c.RunDir == "none" {
+		c.RunDir = ""
+	}
 	store.Tune(ctx)
 	return store.Run(ctx, store.Config{
 		Member: member.Config{
-			Name: c.Name, Data: c.Data, PeerListen: c.PeerListen, Peers: c.Peers, ID: c.ID, Credentials: set,
+			Name: c.Name, Data: c.Data, RunDir: c.RunDir, PeerListen: c.PeerListen, Peers: c.Peers, ID: c.ID, Credentials: set,
 		},
 		Listen: c.Listen,
 		Ops:    c.Ops,

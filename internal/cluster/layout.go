@@ -223,6 +223,9 @@ func (c *Cluster) environment(p *Process) []string {
 		// Hundreds of runtimes that each take the whole machine for their own would swamp it with threads.
 		env = append(env, "GOMAXPROCS="+strconv.Itoa(c.loops()+1))
 	}
+	if p.Role == Store {
+		env = append(env, "RUNTIME_DIRECTORY=none") // So killing a node is like cutting its machine's power. Config.Env can undo this.
+	}
 	return append(env, c.cfg.Env...)
 }
 

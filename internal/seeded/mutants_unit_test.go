@@ -42,6 +42,8 @@ var unitMutants = []struct {
 	{"a later era needs that proof too", "store/member", "TestRandomSchedulesOfRestores", edits{mutate.False("rival-era")}},
 	{"a log of another branch is set aside", "store/member", "TestMostDisksOfAnAbandonedBranchDestroyNoOther", edits{mutate.False("set-aside")}},
 	{"so is one that goes on past a comparison", "store/member", "TestANodeThatWasRuledGoneKeepsWhatOnlyItHas", edits{mutate.True("aside-tail")}},
+	{"a mark proves only a disk that has all of it", "store/member", "TestAMarkProvesOnlyADiskThatHasAllOfIt", edits{mutate.True("mark-proves")}},
+	{"a node leaves a receipt or a mark", "store/member", "TestANodeThatLeavesAReceiptLeavesNoMark", edits{mutate.Skip("receipt-erases-mark")}},
 	{"an abandoned era stops no quorum", "store/member", "TestRandomSchedulesOfRestores", edits{mutate.True("abandoned-era")}},
 	{"a leader logs the disks that its list lacks", "store/member", "TestALeaderLogsTheDisksThatItsListLacks", edits{mutate.Skip("record-disks")}},
 	{"a shard waits for word of an added one", "store/lead", "TestAShardThatRestartsWithItsWorkersAwaitsAnAddedOne", edits{mutate.False("awaits-reminder")}},

@@ -110,6 +110,7 @@ func TestAnOwnerThatSleptThroughItsRoomsEndBringsNothingBack(t *testing.T) {
 		d.arrive(d.asking("host"))
 		zombie := d.makeZombie()
 		d.endAndForget()
+		d.w.Run(time.Second)
 		for _, other := range d.w.Workers { // The zombie is the first to reach the next leader.
 			other.Isolate(1100 * ms)
 		}

@@ -81,5 +81,6 @@ func (d *dataDir) restoreOwner() {
 }
 
 func isOurs(path string) bool {
-	return path == lockFile || strings.HasPrefix(path, diskIDFile) || strings.HasPrefix(path, stampFile) || strings.HasPrefix(path, replicaPrefix)
+	return path == lockFile || strings.HasPrefix(path, diskIDFile) || strings.HasPrefix(path, stampFile) || strings.HasPrefix(path, replicaPrefix) ||
+		strings.HasPrefix(path, asidePrefix)
 }

@@ -47,6 +47,18 @@ func (m *Member) join(ctx context.Context) error {
 	}
 	mayWrite := m.judgeDisk()
 	self.Unwritable, self.WantsEra = !mayWrite(), m.data.declaredRestored()
+	m.openMark(self.DiskID)
+	last, marked := m.mark.read()
+	if marked && last.proves(own) && !self.Unwritable && !self.WantsEra {
+		self.Phase = busy
+		m.mu.Lock()
+		m.self = self
+		m.mu.Unlock()
+		return m.resumeFromMark(last, own)
+	}
+	if err := m.mark.erase(); err != nil {
+		return err
+	}
 	m.mu.Lock()
 	m.self, m.own = self, own
 	m.mu.Unlock()

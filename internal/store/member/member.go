@@ -9,7 +9,8 @@
 //   - finds every node waiting as it is, and the one with the most complete log
 //     begins a new cluster (compare.go), if most of its disks are there (disks.go).
 //
-// The one exception is a node that stopped cleanly, and left a receipt (receipt.go).
+// The exceptions are nodes that can prove their disks, by a mark in their machine's
+// memory (mark.go) or by the receipt that they left at a clean stop (receipt.go).
 //
 // Its disk is evidence in the second case and saves copying in the first, but only
 // if all of it has been verified.
@@ -44,6 +45,8 @@ type Config struct {
 	Name       string
 	Data       string
 	PeerListen string
+	// RunDir is a folder in memory for the node's mark, or empty if it is to keep none.
+	RunDir string
 	// Peers has every node's name, this one's too, and the address that the others dial.
 	Peers map[string]string
 	// ID, if set, is the only store that the node may belong to. Otherwise its disk says which.
@@ -100,6 +103,7 @@ type Member struct {
 	given  []string // The same, unless the node has taken a peer's list.
 	log    *slog.Logger
 	data   *dataDir
+	mark   *markFile
 	peers  *peers
 	server *http.Server
 
@@ -206,6 +210,9 @@ func (m *Member) becomeVoter(ctx context.Context) error {
 			m.retire(true) // It has used up its receipt, and the store still needs its vote.
 		}
 		m.stopRun()
+		if ctx.Err() == nil {
+			_ = m.mark.erase() // It has given up on that run. Joining tries again.
+		}
 		if ctx.Err() != nil || errors.Is(err, errForeign) || isSuperseded(err) || errors.As(err, new(otherPeersError)) {
 			return err
 		}
@@ -331,8 +338,10 @@ func (m *Member) retire(mayResume bool) {
 	last, r := m.status(), m.running()
 	_ = m.server.Close()
 	m.stopRun()
-	if mayResume && !last.Damaged {
+	if mayResume && !last.Damaged && len(m.names) > 1 {
 		m.leaveReceipt(r)
+	} else {
+		_ = m.mark.erase() // The run would only end again.
 	}
 }
 
@@ -341,6 +350,7 @@ func (m *Member) release() {
 	m.stopRun()
 	m.peers.client.CloseIdleConnections()
 	m.tending.Wait()
+	m.mark.close()
 	m.data.close()
 }
 

@@ -68,15 +68,18 @@ func receiptFor(id uint64, log *logfile.File) receipt {
 // leaveReceipt follows the end of a run. If it fails, the next start takes a new ID.
 func (m *Member) leaveReceipt(r *run) {
 	at := r.Status()
-	if !at.Members.Votes(r.id) || len(m.names) == 1 {
+	if !at.Members.Votes(r.id) {
 		return
 	}
 	keeper, err := m.chooseKeeper(r.origin.Cluster)
 	if err == nil {
+		err = m.mark.erase() //mutant:receipt-erases-mark
+	}
+	if err == nil {
 		_, err = m.peers.ask(context.Background(), keepTimeout, keeper, keepPath, deposit{receiptFor(r.id, at.File), r.origin, at.Checkpoint})
 	}
 	if err != nil {
-		m.log.Info("this node left no receipt, so its next start needs a quorum of the others, or all of them", "cause", err)
+		m.log.Info("this node left no receipt, so without its mark its next start needs a quorum of the others, or all of them", "cause", err)
 	}
 }
 
@@ -168,9 +171,5 @@ func (m *Member) resume(ctx context.Context, keeper status, own stored) error {
 		return fmt.Errorf("redeeming this node's receipt: %w", err)
 	}
 	m.log.Info("this node's disk is as it left it, and the store needs its vote", "confirmed_by", keeper.Name)
-	r, err := m.startRun(own.member, kept.Origin, own.log, kept.Checkpoint)
-	if err == nil {
-		r.resumed, r.moved = true, kept.Checkpoint.Members.Find(r.id).Address != m.cfg.Peers[m.cfg.Name]
-	}
-	return err
+	return m.resumeRun(own, kept.Origin, kept.Checkpoint)
 }

@@ -26,7 +26,7 @@ type run struct {
 	origin origin
 	// first means that this node began the cluster, which has yet to have a leader.
 	first bool
-	// resumed means that it goes on from a receipt, and moved that the others dial its ID at another address.
+	// resumed means that it goes on from a receipt or a mark, and moved that the others dial its ID at another address.
 	resumed, moved bool
 	// moves maps the ID of each such peer to where it is now.
 	moves sync.Map
@@ -51,7 +51,12 @@ func (l longLock) Unlock() { <-l }
 
 // startRun takes over the log.
 func (m *Member) startRun(id uint64, from origin, log *logfile.File, at replication.Checkpoint) (*run, error) {
-	node := replication.New(replication.Config{ID: id, Cluster: from.Cluster, Client: m.peers.client, BeforeWrite: m.cfg.BeforeWrite})
+	node := replication.New(replication.Config{
+		ID: id, Cluster: from.Cluster, Client: m.peers.client, BeforeWrite: m.cfg.BeforeWrite,
+		AfterWrite: func(log *logfile.File, at replication.Checkpoint) error {
+			return m.mark.write(mark{receipt: receiptFor(id, log), Cluster: from.Cluster, Term: from.Term, Checkpoint: at})
+		},
+	})
 	r := &run{Node: node, id: id, origin: from, copying: make(longLock, 1), redeemed: map[uint64]redemption{}}
 	if err := r.Resume(log, at); err != nil {
 		r.Close()
@@ -64,6 +69,15 @@ func (m *Member) startRun(id uint64, from origin, log *logfile.File, at replicat
 	m.run, m.own, m.self.WantsEra = r, stored{}, false
 	m.self.ID, m.self.Phase, m.self.Disk = id, running, evidence{lineage: from.lineage}
 	return r, nil
+}
+
+// resumeRun goes on with the run that last had a disk.
+func (m *Member) resumeRun(own stored, from origin, at replication.Checkpoint) error {
+	r, err := m.startRun(own.member, from, own.log, at)
+	if err == nil {
+		r.resumed, r.moved = true, at.Members.Find(r.id).Address != m.cfg.Peers[m.cfg.Name]
+	}
+	return err
 }
 
 // belongTo reports the id of the store whose log this node has.

@@ -23,7 +23,7 @@ const (
 type status struct {
 	Name  string
 	Phase phase
-	// ID is drawn for each attempt to join, and Raft runs at most once under it, unless a receipt lets that run go on.
+	// ID is drawn for each attempt to join, and Raft runs at most once under it, unless a receipt or a mark lets that run go on.
 	ID    uint64
 	Peers []string
 	// Addresses is where it dials each of those. The previous release does not say.

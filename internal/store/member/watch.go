@@ -117,7 +117,7 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 				return other
 			}
 			if obstacle := couldCompare(self, v, m.currentRuling()); obstacle != nil && time.Now().After(explainAt) {
-				m.log.Warn("store node is waiting", "because", "it has no leader, and "+obstacle.Error())
+				m.explainLeaderless(obstacle)
 				explainAt = time.Now().Add(explainEvery)
 			}
 		case hopeless(self, v):
@@ -129,6 +129,16 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 		}
 	}
 	return nil
+}
+
+// explainLeaderless is explain, unless the node has joined already.
+func (m *Member) explainLeaderless(obstacle error) {
+	obstacle = fmt.Errorf("it has no leader, and %w", obstacle)
+	if m.stopWatching == nil {
+		m.explain(obstacle)
+	} else {
+		m.log.Warn("store node is waiting", "because", obstacle)
+	}
 }
 
 // isOutdatedBy reports whether a node is in a later era, unless the clock says that a restore has abandoned that.

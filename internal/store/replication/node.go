@@ -38,6 +38,8 @@ type Config struct {
 	Client *http.Client
 	// BeforeWrite is given to each [logfile.File] that the node runs on.
 	BeforeWrite func()
+	// AfterWrite is called when the node resumes and after each write, before anybody hears what the log has. An error stops the node.
+	AfterWrite func(*logfile.File, Checkpoint) error
 }
 
 // Node is safe for concurrent use, but calls to Resume and Suspend must take turns.
@@ -48,6 +50,7 @@ type Node struct {
 	failed chan error
 
 	beforeWrite func()
+	afterWrite  func(*logfile.File, Checkpoint) error
 
 	mu sync.Mutex
 	// stop ends what Resume began, and waits for that.
@@ -73,7 +76,7 @@ type Node struct {
 // New returns a Node that is suspended.
 func New(cfg Config) *Node {
 	n := &Node{id: cfg.ID, behind: make(chan struct{}, 1), failed: make(chan error, 1), stop: func() {}, elected: make(chan struct{})}
-	n.links, n.beforeWrite = newTransport(cfg, n.receive, n.hungUp), cfg.BeforeWrite
+	n.links, n.beforeWrite, n.afterWrite = newTransport(cfg, n.receive, n.hungUp), cfg.BeforeWrite, cfg.AfterWrite
 	return n
 }
 
@@ -90,6 +93,9 @@ func (n *Node) Resume(file *logfile.File, at Checkpoint) error {
 		DisableProposalForwarding: true, StepDownOnRemoval: true, Logger: quietLogger,
 	})
 	if err != nil {
+		return err
+	}
+	if err := n.afterWrite(file, at); err != nil {
 		return err
 	}
 	file.BeforeWrite = n.beforeWrite
@@ -213,7 +219,11 @@ func (n *Node) stepMessage(m *raftpb.Message) {
 }
 
 // stored takes the writes that the disk has synced.
-func (n *Node) stored(writes []*raftpb.Message) {
+func (n *Node) stored(writes []*raftpb.Message) error {
+	status := n.Status()
+	if err := n.afterWrite(status.File, status.Checkpoint); err != nil {
+		return err
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, write := range writes {
@@ -227,6 +237,7 @@ func (n *Node) stored(writes []*raftpb.Message) {
 		}
 		n.advance()
 	}
+	return nil
 }
 
 // advance does all that Raft asks for.

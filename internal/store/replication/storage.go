@@ -91,7 +91,7 @@ func (d *diskQueue) push(write *raftpb.Message) {
 }
 
 // write returns when ctx has ended and nothing waits, or at the first error.
-func (d *diskQueue) write(ctx context.Context, stored func([]*raftpb.Message)) error {
+func (d *diskQueue) write(ctx context.Context, stored func([]*raftpb.Message) error) error {
 	for {
 		select {
 		case <-d.wake:
@@ -118,7 +118,9 @@ func (d *diskQueue) write(ctx context.Context, stored func([]*raftpb.Message)) e
 		d.mu.Lock()
 		d.began = time.Time{}
 		d.mu.Unlock()
-		stored(writes)
+		if err := stored(writes); err != nil {
+			return err
+		}
 	}
 }
 

@@ -4,7 +4,8 @@
  * Raft is taken as correct among voters that remember, so an election or an append
  * is one step here. A copy changes the log in place, one entry at a time. Messages may be lost
  * or late: no step has to happen, and a leader keeps the acknowledgements of voters that have
- * died. It may commit on its followers' disks alone. Any node may crash or stop at any moment.
+ * died. It may commit on its followers' disks alone. Any node may crash or stop at any moment,
+ * with or without its machine.
  * Node BAD may also come back on an old, empty or damaged disk, or never.
  *
  * The claim: whatever a leader acknowledges includes all that was acknowledged before.
@@ -62,6 +63,11 @@ Log seatLog[N];
 byte keeper[N], receiptVote[N], receiptID[N];
 Log receiptLog[N];
 
+/* Whether a node's machine has a mark. Only BAD's disk can come to differ from that, so only its mark has contents. */
+bool marked[N];
+byte markVote, markID, markCluster;
+Log markLog;
+
 /* BAD's old disk. */
 Log oldLog;
 byte oldVote, oldCluster, oldID;
@@ -77,6 +83,13 @@ byte committedIn, written, stops, clusters;
 
 inline dropSeat(n) { seat[n] = 0; seatCluster[n] = 0; seatTerm[n] = 0; erase(seatLog[n]) }
 inline dropReceipt(n) { keeper[n] = N; receiptVote[n] = 0; receiptID[n] = 0; erase(receiptLog[n]) }
+inline dropMark(n) { marked[n] = false; if :: n == BAD -> markVote = 0; markID = 0; markCluster = 0; erase(markLog) :: else fi; skip }
+/* mark.go: the mark follows each sync, and nothing reads it before the process ends. */
+inline leaveMark(n) {
+	marked[n] = true;
+	if :: n == BAD -> markVote = vote[n]; markID = id[n]; markCluster = cluster[n]; copy(markLog, log[n]) :: else fi;
+	skip
+}
 inline follow(n, term) { vote[n] = term; leads[n] = false; matched[n] = 0 }
 
 inline halt(n) {
@@ -91,7 +104,9 @@ inline halt(n) {
 inline takeSeat(n) {
 	copy(log[n], seatLog[n]); cluster[n] = seatCluster[n]; id[n]++;
 	vote[n] = (seatTerm[n] > termOf(log[n]) -> seatTerm[n] : termOf(log[n]));
-	phase[n] = seat[n]; dropSeat(n)
+	phase[n] = seat[n]; dropSeat(n);
+	if :: n != BAD -> dropMark(n) :: else fi;
+	skip
 }
 
 /* compare.go: the waiting node with the most complete log seats all that wait in a new cluster. */
@@ -147,7 +162,7 @@ end:	do
 #define commits(n, p) (leads[n] && votes(third(n, p), cluster[n]) && vote[third(n, p)] == vote[n] && (matched[n] & 1 << third(n, p)))
 	:: d_step { commits(n, p) && phase[p] == waiting && seat[p] == 0 ->
 		seat[p] = learner; seatCluster[p] = cluster[n]; copy(seatLog[p], log[n]) }
-	:: d_step { commits(n, p) && phase[p] == learner && cluster[p] == cluster[n] && same(log[p], log[n]) -> phase[p] = voter; dropReceipt(p) }
+	:: d_step { commits(n, p) && phase[p] == learner && cluster[p] == cluster[n] && same(log[p], log[n]) -> phase[p] = voter; dropReceipt(p); dropMark(p) }
 	/* catchup.go: a node that joins copies in steps, and may give up after any. */
 #define copying(n, p) (phase[n] == waiting && seat[n] != 0 && runs(p, seatCluster[n]))
 	:: d_step { copying(n, p) && !covers(log[n], seatLog[n]) -> fetch(log[n], seatLog[n]) }
@@ -167,7 +182,11 @@ end:	do
 
 	/* receipt.go */
 	:: d_step { phase[n] == voter && votes(p, cluster[n]) && stops < STOPS ->
-		halt(n); keeper[n] = p; receiptVote[n] = vote[n]; receiptID[n] = id[n]; copy(receiptLog[n], log[n]) }
+		halt(n); keeper[n] = p; receiptVote[n] = vote[n]; receiptID[n] = id[n]; copy(receiptLog[n], log[n]);
+#ifdef FLAW_A_RECEIPT_LEAVES_THE_MARK
+		leaveMark(n)
+#endif
+		}
 #ifdef FLAW_ANY_DISK_RESUMES
 #define matches(n) (receiptID[n] == id[n])
 #else
@@ -192,7 +211,16 @@ end:	do
 	:: d_step { leads[n] && !written -> push(log[n], 2 * vote[n] + 1); written++; matched[n] = 0 }
 	:: d_step { leads[n] && !(matched[n] & 1 << n) -> matched[n] = matched[n] | 1 << n; acknowledge(n) }
 	:: d_step { phase[n] != down && phase[n] != gone && stops < STOPS -> halt(n) }
-	:: d_step { phase[n] == down -> phase[n] = waiting }
+	:: d_step { phase[n] == voter && stops < STOPS -> halt(n); leaveMark(n) }
+	/* BAD may wait on another machine, or under the last release, and so leave its mark where it is. */
+	:: d_step { phase[n] == down && n == BAD -> phase[n] = waiting }
+	:: d_step { phase[n] == down -> phase[n] = waiting; dropMark(n) }
+#ifdef FLAW_ANY_DISK_MATCHES_A_MARK
+#define proven (id[BAD] == markID && cluster[BAD] == markCluster)
+#else
+#define proven (id[BAD] == markID && cluster[BAD] == markCluster && vote[BAD] >= markVote && covers(log[BAD], markLog))
+#endif
+	:: d_step { phase[n] == down && marked[n] && (n != BAD || proven) -> phase[n] = voter; dropMark(n) }
 	od
 }
 
