@@ -18,7 +18,6 @@ import (
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/credentials"
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -248,7 +247,7 @@ func TestAShardThatIsFoundedAgainDuringAnUpgradeKeepsTheVersion(t *testing.T) {
 			for _, role := range upgraded {
 				d.install(d.this, d.cluster.Processes(role)...)
 			}
-			d.foundAgain()
+			d.foundAgain(nil)
 			d.says("status", true, "is unfinished")
 			d.callGoesOn(2)
 			stops := []func(*cluster.Process) error{(*cluster.Process).Kill, (*cluster.Process).Drain}
@@ -264,7 +263,7 @@ func TestAShardThatIsFoundedAgainDuringAnUpgradeKeepsTheVersion(t *testing.T) {
 }
 
 // foundAgain empties the first shard's disks, restarts its nodes and any other processes, and founds it.
-func (d *upgradeDrill) foundAgain(others ...*cluster.Process) {
+func (d *upgradeDrill) foundAgain(others []*cluster.Process, args ...string) {
 	d.Helper()
 	era, nodes := d.era(), d.cluster.Processes(cluster.Store)[:3]
 	before, err := d.cluster.Inspect(d.Context(), 0)
@@ -273,6 +272,7 @@ func (d *upgradeDrill) foundAgain(others ...*cluster.Process) {
 	for _, w := range before.GetWorkers() {
 		earlier[w.GetHello().GetWorker().GetId()] = true
 	}
+	id, place := d.cluster.StoreID(0), shardlist.Place{Shards: uint32(d.cluster.Store().Count())}
 	d.wipe(nodes...)
 	for _, p := range others {
 		d.must(p.Kill())
@@ -286,7 +286,10 @@ func (d *upgradeDrill) foundAgain(others ...*cluster.Process) {
 			return slices.ContainsFunc(status.GetWorkers(), func(w *clusterpb.WorkerStatus) bool { return !earlier[w.GetHello().GetWorker().GetId()] })
 		})
 	}
-	d.must(d.cluster.Init(d.Context(), 0))
+	args = append(args, "--credentials", d.cluster.Credentials(credentials.Store), "--peers", d.cluster.Peers(0), "--id", id.String(), "--shard", place.String())
+	if output, err := d.cluster.CommandOf(d.this, append([]string{"init"}, args...)...).CombinedOutput(); err != nil {
+		d.Fatalf("%v: %s", err, output)
+	}
 	d.eventually("the shard is back", func() bool {
 		status, _ := d.cluster.Inspect(d.Context(), 0)
 		return status.GetEra() > era
@@ -297,17 +300,16 @@ func TestAShardThatIsFoundedAgainAfterAPowerCutTakesAnothersVersion(t *testing.T
 	foundAgainAfterAPowerCut(t, 2)
 }
 
-// With one shard, no disk or process is left that knows the version.
+// With one shard, no disk or process is left that knows the version, so the operator says it.
 func TestAShardThatIsFoundedAgainAfterAPowerCutKeepsTheVersion(t *testing.T) {
-	knownbug.Expect(t, "the rollback is closed")
-	foundAgainAfterAPowerCut(t, 1)
+	foundAgainAfterAPowerCut(t, 1, "--upgrading")
 }
 
-func foundAgainAfterAPowerCut(t *testing.T, shards int) {
+func foundAgainAfterAPowerCut(t *testing.T, shards int, args ...string) {
 	d := newUpgradeDrill(t, shards)
 	d.install(d.this, d.servers...)
 	// Any other shard comes back last, so the servers have greeted the empty one by then.
-	d.foundAgain(slices.Concat(d.cluster.Processes(cluster.Gateway), d.cluster.Processes(cluster.Worker), d.cluster.Processes(cluster.Store)[3:])...)
+	d.foundAgain(slices.Concat(d.cluster.Processes(cluster.Gateway), d.cluster.Processes(cluster.Worker), d.cluster.Processes(cluster.Store)[3:]), args...)
 	status, err := d.cluster.Inspect(t.Context(), 0)
 	d.must(err)
 	if status.GetVersion() != version.Previous {

@@ -125,7 +125,7 @@ func (s *shard) found(nodes map[string]*localNode) {
 	}
 	ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
 	defer cancel()
-	if _, _, err := member.Init(ctx, s.credentials[credentials.Store], nodes["s1"].cfg.Member.Peers, 0, shardlist.Only); err != nil {
+	if _, _, err := member.Init(ctx, s.credentials[credentials.Store], nodes["s1"].cfg.Member.Peers, 0, member.Founding{Place: shardlist.Only}); err != nil {
 		s.Fatal(err)
 	}
 }

@@ -185,7 +185,8 @@ func (r *replica) fenceBatch(clock int64) []byte {
 	era := r.member.EraOfFence(r.table.Header().Era, revision)
 	switch _, history := r.member.History(); {
 	case r.table.Header().Time == 0:
-		return roomlog.FirstFence(r.table, era, clock, history, r.member.FoundedFor(), r.links.peers.foundingVersion())
+		founding := r.member.FoundedFor()
+		return roomlog.FirstFence(r.table, era, clock, history, founding.Place, r.links.peers.foundingVersion(founding.Version))
 	case r.beginsHistory():
 		return roomlog.FenceHistory(r.table, era, clock, history)
 	}

@@ -163,7 +163,7 @@ func (r *replica) tellPlace() {
 	if header := r.table.Header(); header.Time != 0 {
 		r.member.SetPlace(header.Place())
 	} else {
-		r.member.SetPlace(r.member.FoundedFor())
+		r.member.SetPlace(r.member.FoundedFor().Place)
 	}
 }
 

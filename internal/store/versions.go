@@ -50,10 +50,10 @@ func isOlderServer(hello *clusterpb.Hello) bool {
 	return isServer && versionOf(hello) < version.Current
 }
 
-// foundingVersion returns the version at which a shard begins on empty disks, by the processes that wait for it.
+// foundingVersion returns the version at which a shard begins on empty disks, by the operator's word and the processes that wait for it.
 // One that is founded again during an upgrade must serve the older build too, and leave the rollback open.
-func (ps *peers) foundingVersion() uint32 {
-	if slices.ContainsFunc(ps.live(), func(p *peer) bool { return isOlderServer(p.Hello) || p.upgrading.Load() }) {
+func (ps *peers) foundingVersion(given uint32) uint32 {
+	if given == version.Previous || slices.ContainsFunc(ps.live(), func(p *peer) bool { return isOlderServer(p.Hello) || p.upgrading.Load() }) {
 		return version.Previous
 	}
 	return version.Current

@@ -12,6 +12,6 @@
 
 **Cost.** Those requests are three bytes longer during an upgrade.
 
-**Left.** With no other shard in reach, no disk or process knows the version. Empty nodes, new servers and `lantern init --id` are then exactly a first installation, which must begin at the new version.
-Beginning at the old one whenever an id is given would leave every Helm installation without that version's features. The operator can say it by starting one server of the last release first, as the runbook now advises.
-`TestAShardThatIsFoundedAgainAfterAPowerCutKeepsTheVersion` is expected to fail.
+**With one shard.** With no other shard in reach, no disk or process knows the version. Empty nodes, new servers and `lantern init --id` are then exactly a first installation, which must begin at the new version.
+Beginning at the old one whenever an id is given would leave every Helm installation without that version's features. So the operator says it, with `lantern init --upgrading`.
+`TestAShardThatIsFoundedAgainAfterAPowerCutKeepsTheVersion` fails without that flag.

@@ -29,7 +29,7 @@ func startNode(t *testing.T) *replication.Node {
 	}
 	t.Cleanup(release)
 	peers := map[string]string{"s": ports[0].String()}
-	go func() { _, _, _ = member.Init(t.Context(), set, peers, 0, shardlist.Only) }() // Start returns only if this works.
+	go func() { _, _, _ = member.Init(t.Context(), set, peers, 0, member.Founding{Place: shardlist.Only}) }() // Start returns only if this works.
 	m, err := member.Start(t.Context(), member.Config{Name: "s", Data: filepath.Join(dir, "data"), Credentials: set, PeerListen: peers["s"], Peers: peers})
 	if err != nil {
 		t.Fatal(err)

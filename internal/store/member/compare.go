@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room/epochs"
-	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/store/replication"
 	"github.com/lanternwork/lantern/internal/storeid"
 )
@@ -21,9 +20,9 @@ func EraAfter(era uint32, now time.Time) uint32 {
 
 // ruling is an operator's word that a store is to be founded, or that some nodes' disks are gone for good.
 type ruling struct {
-	// Found is the id of the store to found, if no node has data, and Place its place among the cluster's shards.
-	Found  storeid.ID      `json:",omitzero"`
-	Place  shardlist.Place `json:",omitzero"`
+	// Found is the id of the store to found, if no node has data.
+	Found storeid.ID `json:",omitzero"`
+	Founding
 	Gone   []string
 	NewEra bool
 	// A ruling lapses unless it is repeated, so that it cannot decide a later outage.
@@ -40,8 +39,8 @@ type verdict struct {
 	source  status
 	leader  string
 	lineage lineage
-	// place is that of a store which is being founded.
-	place shardlist.Place
+	// founding is zero unless the store is being founded.
+	founding Founding
 	// term is above any that had a leader, so that new entries outrank all old ones.
 	term uint64
 	// members has an ID of zero for a vote that is kept for a node which is absent, or must first catch up.
@@ -81,7 +80,7 @@ func compare(v view, names []string, rule ruling, now time.Time) (verdict, error
 		if err := checkFounding(v, names, rule); err != nil {
 			return verdict{}, err
 		}
-		result.lineage.Store, result.place = uint64(rule.Found), rule.Place
+		result.lineage.Store, result.founding = uint64(rule.Found), rule.Founding
 	} else if err := cmp.Or(checkBranch(v.named(names), best), checkLosses(v, names, best, lost, rule)); err != nil {
 		return verdict{}, dataAtRiskError{err}
 	}

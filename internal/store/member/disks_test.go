@@ -232,7 +232,7 @@ func TestAnInitThatIsStillRunningFoundsNoSecondStore(t *testing.T) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer cancel()
-	running.Go(func() { _, _, _ = Init(ctx, s.set, s.addresses, 0, shardlist.Only) })
+	running.Go(func() { _, _, _ = Init(ctx, s.set, s.addresses, 0, Founding{Place: shardlist.Only}) })
 	s.await(pair...)
 	s.write(10)
 

@@ -132,7 +132,7 @@ func (n *testNode) move() {
 func (s *testStore) init(id storeid.ID) (storeid.ID, bool, error) {
 	ctx, cancel := context.WithTimeout(s.network, patience)
 	defer cancel()
-	return Init(ctx, s.set, s.addresses, id, shardlist.Only)
+	return Init(ctx, s.set, s.addresses, id, Founding{Place: shardlist.Only})
 }
 
 func (s *testStore) found() {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room/epochs"
-	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/store/logfile"
 )
 
@@ -28,7 +27,7 @@ func nameHistory(least uint64, now time.Time, random uint32) uint64 {
 // begin returns the origin of a verdict's cluster, which goes on from a log with a past and an end.
 func (v verdict) begin(past comparisons, end logfile.Position, now time.Time, random uint32) origin {
 	term := nameHistory(v.term, now, random)
-	past = past.with(comparison{After: end, Term: term, NewEra: v.lineage.Era != v.source.Disk.Era, Place: v.place})
+	past = past.with(comparison{After: end, Term: term, NewEra: v.lineage.Era != v.source.Disk.Era, Founding: v.founding})
 	return origin{lineage: v.lineage, Cluster: newID(), Term: term, Past: past}
 }
 
@@ -82,8 +81,8 @@ type comparison struct {
 	NewEra bool `json:",omitempty"`
 	// Earlier names the latest histories that the log had been in before that era. The previous release drops it.
 	Earlier []uint64 `json:",omitempty"`
-	// Place is the one that the store was founded for. It is kept here until the first batch has committed it.
-	Place shardlist.Place `json:",omitzero"`
+	// Founding is kept here until the first batch has committed it.
+	Founding
 }
 
 // comparisons are the latest behind a log, in order. They keep the one that began the era, whose first batch may still be owed.
@@ -93,7 +92,7 @@ type comparisons []comparison
 const maxComparisons = 64
 
 func (all comparisons) with(last comparison) comparisons {
-	last.Place = cmp.Or(last.Place, all.last().Place)
+	last.Founding = cmp.Or(last.Founding, all.last().Founding)
 	if last.NewEra {
 		earlier := all.histories()
 		last.Earlier = earlier[max(0, len(earlier)-maxComparisons):]
@@ -117,7 +116,7 @@ func (all comparisons) last() comparison {
 	return all[len(all)-1]
 }
 
-// sum leaves out NewEra, Earlier and Place, so that the previous release accepts the stamp.
+// sum leaves out NewEra, Earlier and Founding, so that the previous release accepts the stamp.
 func (all comparisons) sum() string {
 	if len(all) == 0 {
 		return ""
@@ -145,8 +144,8 @@ func (m *Member) Term() uint64 { return m.Raft().Status().File.Vote().Term }
 // Kept returns the last revision of the log that the nodes kept when they last compared theirs, or 0 if that is not known.
 func (m *Member) Kept() uint64 { return m.running().origin.Past.last().After.Index }
 
-// FoundedFor returns the place among the cluster's shards that the operator gave the store when founding it.
-func (m *Member) FoundedFor() shardlist.Place { return m.running().origin.Past.last().Place }
+// FoundedFor returns what the operator said of the store when founding it.
+func (m *Member) FoundedFor() Founding { return m.running().origin.Past.last().Founding }
 
 // EraOfFence returns the era for a batch that follows one of an era and a revision. The log's era can be ahead of
 // the stamps', since it must be above every generation. So a comparison's new era may be no higher than the log's.

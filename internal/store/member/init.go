@@ -14,12 +14,21 @@ import (
 	"github.com/lanternwork/lantern/internal/storeid"
 )
 
+// Founding is what an operator says of a store that is to be founded.
+type Founding struct {
+	// Place is the store's among the cluster's shards.
+	Place shardlist.Place `json:",omitzero"`
+	// Version is the highest cluster version at which it may begin, or 0 for any.
+	Version uint32 `json:",omitzero"`
+}
+
 // Init founds a store on nodes that are all up and all empty, and waits until each follows a leader.
 // Without an id, the store gets the one that the nodes were started with, or else a new one.
 // Only a store with a new id may leave out its place among the shards, and is then a cluster's only shard.
 //
 // It may be repeated: if the nodes already run the store, it changes nothing, and founded is false.
-func Init(ctx context.Context, set *credentials.Set, addresses map[string]string, id storeid.ID, place shardlist.Place) (store storeid.ID, founded bool, err error) {
+func Init(ctx context.Context, set *credentials.Set, addresses map[string]string, id storeid.ID, founding Founding) (store storeid.ID, founded bool, err error) {
+	place := founding.Place
 	p := newPeers(ctx, addresses, set)
 	defer p.client.CloseIdleConnections()
 	names := slices.Sorted(maps.Keys(addresses))
@@ -39,7 +48,7 @@ func Init(ctx context.Context, set *credentials.Set, addresses map[string]string
 					return 0, false, fmt.Errorf("nothing was founded: store %s may have been one of several shards, so give its place: "+
 						"--shard 1/1 if it is the cluster's only one, or for example --shard 2/3 for the second of three", id)
 				}
-				order := ruling{Found: cmp.Or(id, storeid.New()), Place: cmp.Or(place, shardlist.Only)}
+				order := ruling{Found: cmp.Or(id, storeid.New()), Founding: Founding{cmp.Or(place, shardlist.Only), founding.Version}}
 				return order.Found, true, found(ctx, p, order)
 			}
 			if _, err := compare(v, names, ruling{}, time.Now()); err != nil {

@@ -65,7 +65,7 @@ func TestTwoWholeNodesGoOnThroughCrashes(t *testing.T) {
 
 // The third node has stayed up, and lacks the writes that only the dead one still has.
 func TestAMarkProvesNoOldDisk(t *testing.T) {
-	withMarks(t, func(t *testing.T, s *testStore, leader, follower, behind *testNode) {
+	withMarks(t, func(_ *testing.T, s *testStore, leader, follower, behind *testNode) {
 		era := s.era()
 		kill(behind, follower)
 		old := follower.saveDisk()
@@ -81,7 +81,7 @@ func TestAMarkProvesNoOldDisk(t *testing.T) {
 }
 
 func TestANodeWhoseMachineHasRebootedWaits(t *testing.T) {
-	withMarks(t, func(t *testing.T, s *testStore, _, follower, down *testNode) {
+	withMarks(t, func(_ *testing.T, s *testStore, _, follower, down *testNode) {
 		era := s.era()
 		kill(down, follower)
 		boot(follower)
@@ -94,7 +94,7 @@ func TestANodeWhoseMachineHasRebootedWaits(t *testing.T) {
 
 // The node runs on under its receipt on another machine, and then returns to the first on the disk that it left with.
 func TestANodeThatLeavesAReceiptLeavesNoMark(t *testing.T) {
-	withMarks(t, func(t *testing.T, s *testStore, leader, follower, behind *testNode) {
+	withMarks(t, func(_ *testing.T, s *testStore, leader, follower, behind *testNode) {
 		era, first := s.era(), follower.cfg.RunDir
 		kill(behind)
 		stopCleanly(follower)
