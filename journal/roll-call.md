@@ -31,6 +31,9 @@ A model that had not written the design read it.
 
 A worker shows each leader the last heartbeat of one that had answered its Sync. The heartbeats of a leader that fell in the roll call would otherwise erase the evidence.
 
+A model that played it on real processes then found that a worker which had missed one roll call was recalled at the next plain power cut, and deleted a lock that the app had saved in between.
+Its revision was of a longer branch, and so looked lost. The header now keeps the generation that last served, and a worker that knows only an earlier one is not asked.
+
 ## Result, and what is left
 
 In the same case nobody gets in, and the 18 people have a gap of 0.27 s at most. An undeclared restore now costs them a handshake, and no join.

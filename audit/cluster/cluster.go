@@ -31,7 +31,9 @@ const (
 
 // Cluster is three store nodes, three gateways and six workers, each on an address of its own.
 type Cluster struct {
-	Nodes []*Node
+	// AddedToSettings is how many later shards a worker or gateway is given when it starts.
+	AddedToSettings int
+	Nodes           []*Node
 	// Relays share a port on the clients' host. Only their own plays strike them.
 	Relays []*Node
 	// Hosts is nil on loopback.
@@ -146,7 +148,9 @@ func (c *Cluster) arguments(n *Node) []string {
 	if n.Role == record.Store {
 		return append(args, "--data", n.disk(), "--peer-listen", c.Address(n.Name, peerPort), "--peers", c.peers(n.Shard), "--id", c.storeID(n.Shard))
 	}
-	args = append(args, "--store", c.storeFlag(0))
+	for shard := range 1 + c.AddedToSettings {
+		args = append(args, "--store", c.storeFlag(shard))
+	}
 	if n.Role == record.Worker {
 		args = append(args, "--media", c.Address(n.Name, mediaPort), "--loops", "2", "--host", n.Name,
 			"--relay", c.Address(Clients, relayPort)+"="+c.Relays[0].relayAddress()+","+c.Relays[1].relayAddress(), "--relay-secret-file", c.Path("relay.secret"),

@@ -66,12 +66,31 @@ func (o *operator) add(ctx context.Context, shard int) error {
 		commands.Wait()
 	}
 	o.check(cluster.Await(ctx, patience, func() bool { return set(shard+1, patience) }), "the command succeeds in the end", "shard %d", shard)
+	if err := o.restartWith(ctx, shard); err != nil {
+		return err
+	}
 	for _, gateway := range o.gateways {
 		var status adminpb.Status
 		o.check(cluster.Await(ctx, patience, func() bool {
 			o.try(ctx, gateway, call{method: http.MethodGet, path: "/v1/status", answer: &status})
 			return len(status.Shards) == shard+1 && !slices.ContainsFunc(status.Shards, func(s *adminpb.Shard) bool { return !s.Available })
 		}), "every gateway has the new list", "%v", &status)
+	}
+	return nil
+}
+
+// restartWith restarts each worker and gateway in turn, with a shard in its settings.
+func (o *operator) restartWith(ctx context.Context, shard int) error {
+	o.servers.AddedToSettings = shard
+	for _, n := range slices.Concat(o.servers.Of(record.Worker), o.servers.Of(record.Gateway)) {
+		n.Signal(syscall.SIGTERM)
+		if err := n.Stopped(2 * time.Minute); err != nil {
+			return err
+		}
+		if err := n.Start(); err != nil {
+			return err
+		}
+		o.check(cluster.Await(ctx, patience, func() bool { return n.Healthy(ctx, "/readyz") == nil }), "a server with the new list is ready", "%s", n.Name)
 	}
 	return nil
 }

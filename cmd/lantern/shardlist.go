@@ -35,7 +35,7 @@ func (c *shardsSetCommand) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, shardsPatience)
 	defer cancel()
-	list, err := shards.SetList(ctx, shards.Config{Shards: addresses, IDs: ids, TLS: admin.ClientTLS(credentials.Store), Hello: &clusterpb.Hello{}})
+	list, unready, err := shards.SetList(ctx, shards.Config{Shards: addresses, IDs: ids, TLS: admin.ClientTLS(credentials.Store), Hello: &clusterpb.Hello{}})
 	if err != nil {
 		return err
 	}
@@ -43,6 +43,12 @@ func (c *shardsSetCommand) Run(ctx context.Context) error {
 	fmt.Fprintf(&out, "The list of shards has version %d. Workers and gateways take it by themselves. Put it in their settings too:\n", list.GetVersion())
 	for _, shard := range list.GetShards() {
 		fmt.Fprintf(&out, "--store %s@%s\n", storeid.ID(shard.GetStore()), strings.Join(shard.GetAddresses(), ","))
+	}
+	if list.GetPending() > 0 {
+		out.WriteString("The new shards begin to take rooms by themselves, once every worker and gateway has been restarted with that.\n")
+	}
+	if len(unready) > 0 {
+		fmt.Fprintf(&out, "They wait for: %s\n", strings.Join(unready, ", "))
 	}
 	_, err = fmt.Print(out.String())
 	return err

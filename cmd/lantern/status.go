@@ -54,7 +54,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	case slices.ContainsFunc(status.GetShards(), (*adminpb.Shard).GetSealed):
 		return errors.New("a change of shards is unfinished, so rooms are refused: repeat 'lantern shards set', with the new list to finish it or the old one to undo it")
 	case slices.ContainsFunc(status.GetShards(), func(shard *adminpb.Shard) bool { return shard.GetPendingShards() > 0 }):
-		return errors.New("a new shard is pending, and gets no rooms yet: repeat 'lantern shards set', with the new list to finish adding it or the old one to take it out")
+		return errors.New("a new shard is pending, and gets no rooms yet: restart every worker and gateway with it in --store. 'lantern shards set' names those that it waits for, or with the old list takes it out")
 	case workers[admin.Ready] == 0:
 		return errors.New("no worker is ready")
 	}

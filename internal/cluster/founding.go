@@ -57,6 +57,11 @@ func (c *Cluster) InitAt(ctx context.Context, shard int, place shardlist.Place) 
 	return c.operate(ctx, shard, "init", "--id", c.storeIDs[shard].String(), "--shard", place.String())
 }
 
+// AddToSettings gives the workers and gateways that start from now on another shard in --store.
+func (c *Cluster) AddToSettings(id storeid.ID, addresses string) {
+	c.storeIDs, c.storeAddresses = append(c.storeIDs, id), append(c.storeAddresses, addresses)
+}
+
 // Recover runs `lantern recover` for a shard, with further arguments such as --gone.
 func (c *Cluster) Recover(ctx context.Context, shard int, args ...string) error {
 	return c.operate(ctx, shard, append([]string{"recover"}, args...)...)

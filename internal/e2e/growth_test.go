@@ -68,6 +68,13 @@ func TestAShardIsAddedUnderCallsAndFaults(t *testing.T) {
 			}
 		})
 	}
+	var activation sync.WaitGroup
+	activation.Go(func() {
+		operators.Wait()
+		if err := g.activate(); err != nil {
+			t.Error(err)
+		}
+	})
 	for i := 0; i < 200 && g.Store().Count() == 1; i++ {
 		eve := g.invite("eve", inRoomVia(roomOf(1, fmt.Sprint("meanwhile", i)), awake))
 		eve.onMessage = func(m *signalpb.ServerMessage) {
@@ -78,7 +85,7 @@ func TestAShardIsAddedUnderCallsAndFaults(t *testing.T) {
 		g.check(eve.Join(g.context()))
 		time.Sleep(25 * time.Millisecond)
 	}
-	operators.Wait()
+	activation.Wait()
 	g.check(sleeper.Resume())
 	p.flows()
 	if p.ada.Session().Epoch != epoch {
@@ -153,7 +160,7 @@ func TestANameGoesBackToItsEarlierShardIfBothAreRestored(t *testing.T) {
 	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 1})
 	name, gateway, nodes := roomOf(1, "moved"), g.Process("g1").SignalURL(), []*cluster.Process{g.extra.Process("s1"), g.Process("s1")}
 	g.rooms("", "create", name, "--metadata", "old")
-	g.setShards(true, "has version 3", g.first, g.second)
+	g.addShard()
 	for _, node := range nodes {
 		g.check(node.SaveDisk())
 	}
@@ -179,7 +186,7 @@ func TestARestoredShardYieldsANameThatItHadPassedOn(t *testing.T) {
 	g.rooms("", "create", name, "--metadata", "old")
 	before, err := g.locate(0, name)
 	g.check(errors.Join(err, first.SaveDisk()))
-	g.setShards(true, "has version 3", g.first, g.second)
+	g.addShard()
 	g.forget(name)
 	g.rooms("", "create", name, "--metadata", "new")
 	p := g.pair(inRoomVia(name, gateway))
@@ -200,27 +207,50 @@ func TestARestoredShardYieldsANameThatItHadPassedOn(t *testing.T) {
 	keptTheirKeys(t, p.ada, p.bob)
 }
 
-// The worker and the gateway still have the first shard alone in --store, and forget the rest as they restart.
-func TestAnAddedShardRemindsARestoredOneOfItself(t *testing.T) {
-	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 1})
-	name, first := roomOf(1, "saved"), g.Process("s1")
-	g.check(first.SaveDisk())
-	g.setShards(true, "has version 3", g.first, g.second)
-	g.rooms("", "create", name, "--metadata", "agenda")
+// Each restore comes with a restart of every server, while the added shard is down. Only their settings then know of it.
+func TestAShardThatGoesBackWithItsServersMakesNoRoom(t *testing.T) {
+	for _, copied := range []string{"before the addition", "while it was pending"} {
+		t.Run(copied, func(t *testing.T) {
+			g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 1})
+			first, second, worker, gateway := g.Process("s1"), g.extra.Process("s1"), g.Process("w1"), g.Process("g1")
+			g.check(first.SaveDisk())
+			g.setShards(true, "They wait for: gateway g1, worker w1", g.first, g.second)
+			g.AddToSettings(g.extra.StoreID(0), g.second)
+			g.crashAndRestart(worker)
+			g.check(worker.Ready(g.context()))
+			if copied == "while it was pending" {
+				time.Sleep(3 * time.Second) // The first shard waits for 2 s.
+				g.setShards(true, "They wait for: gateway g1\n", g.first, g.second)
+				g.check(first.SaveDisk())
+			}
+			g.crashAndRestart(gateway)
+			g.awaitList(g.extra, 3)
+			name := roomOf(1, "saved")
+			g.rooms("", "create", name, "--metadata", "agenda")
 
-	restarted := []*cluster.Process{g.Process("w1"), g.Process("g1"), first}
-	for _, p := range restarted {
-		g.check(p.Kill())
-		<-p.Exited()
+			for _, p := range []*cluster.Process{first, second, worker, gateway} {
+				g.check(p.Kill())
+				<-p.Exited()
+			}
+			g.check(errors.Join(first.RollBackDisk(), first.Restart(g.context()), worker.Restart(g.context()), gateway.Restart(g.context())))
+			g.check(first.Ready(g.context()))
+			waiting, giveUp := context.WithTimeout(g.context(), 3*time.Second)
+			defer giveUp()
+			if g.invite("eve", inRoomVia(name, gateway.SignalURL())).Join(waiting) == nil {
+				t.Fatal("the first shard has made a room that the second has")
+			}
+			g.check(second.Restart(g.context()))
+			g.enter("ada", name, gateway.SignalURL())
+			g.rooms("agenda", "show", name)
+			g.awaitLogIn(name, 1)
+		})
 	}
-	g.check(first.RollBackDisk())
-	for _, p := range restarted {
-		g.check(p.Restart(g.context()))
-	}
-	g.awaitList(g.Cluster, 3)
-	g.enter("ada", name, g.Process("g1").SignalURL())
-	g.rooms("agenda", "show", name)
-	g.awaitLogIn(name, 1)
+}
+
+func (g *growing) crashAndRestart(p *cluster.Process) {
+	g.check(p.Kill())
+	<-p.Exited()
+	g.check(p.Restart(g.context()))
 }
 
 func TestAStoreThatTheLastReleaseFoundedCanBeAdded(t *testing.T) {
@@ -236,13 +266,13 @@ func TestAStoreThatTheLastReleaseFoundedCanBeAdded(t *testing.T) {
 	node.SetBinary(clustertest.Binary(t))
 	g.check(errors.Join(node.Restart(g.context()), node.Ready(g.context())))
 	g.awaitList(g.extra, 0)
-	g.setShards(true, "has version 3", g.first, g.second)
+	g.addShard()
 }
 
 func TestAnAddedShardKeepsTheEarlierCordons(t *testing.T) {
 	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 2})
 	g.admin(true, "", "workers", "drain", "--gateway", g.Process("g1").URL(), "--cordon", "w1")
-	g.setShards(true, "has version 3", g.first, g.second)
+	g.addShard()
 	g.awaitLogIn(roomOf(1, "none")) // The test's own links then have both shards.
 	if added, err := g.Inspect(g.context(), 1); err != nil || len(added.GetCordons()) != 1 {
 		t.Errorf("the added shard has the cordons %v: %v", added.GetCordons(), err)
@@ -259,7 +289,7 @@ func TestARoomIsMadeWhileAnotherShardOfItsChainIsDown(t *testing.T) {
 		return api.Call(g.context(), "POST", "/v1/rooms", &adminpb.CreateRoom{Name: name, Metadata: new("agenda")}, new(adminpb.Room))
 	}
 	g.check(create())
-	g.setShards(true, "has version 3", g.first, g.second)
+	g.addShard()
 	g.awaitWithin(2*time.Minute, func() error {
 		reply, err := g.locate(0, name)
 		if reply.GetClaim() != nil {
@@ -282,7 +312,7 @@ func TestAShardThatTakesAnothersPlaceKeepsTheEarlierCordons(t *testing.T) {
 	third := clustertest.Start(t, cluster.Config{StoreNodes: 1, Name: "third", Credentials: filepath.Dir(g.Credentials(credentials.Store))})
 	g.awaitList(third, 0)
 	g.admin(true, "", "workers", "drain", "--gateway", g.Process("g1").URL(), "--cordon", "w1")
-	g.setShards(true, "has version 3", g.first, g.second)
+	g.addShard()
 	g.setShards(true, "has version 4", g.first, third.Process("s1").Listen.String())
 	var cordons []uint64
 	g.await(func() error {

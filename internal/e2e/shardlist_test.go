@@ -57,6 +57,25 @@ func (g *growing) setShards(succeeds bool, want string, stores ...string) {
 	g.admin(succeeds, want, "shards", "set", "--store", strings.Join(stores, ";"))
 }
 
+// addShard adds the second store while the servers keep their old settings. So they stand for any that were away when it got its names.
+func (g *growing) addShard() {
+	g.t.Helper()
+	g.setShards(true, "has version 2", g.first, g.second)
+	g.check(g.activate())
+	g.setShards(true, "has version 3", g.first, g.second)
+}
+
+// activate does what the first shard does once every server is ready.
+func (g *growing) activate() error {
+	first, err := g.Inspect(g.context(), 0)
+	if err != nil {
+		return err
+	}
+	active := &clusterpb.StartList{List: shardlist.Activate(first.GetList())}
+	_, err = g.Store().Call(g.context(), 0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_StartList{StartList: active}})
+	return err
+}
+
 // roomOf returns a name that belongs to one of two shards.
 func roomOf(shard int, name string) string {
 	for shardlist.Position(name, 2) != shard {
@@ -91,7 +110,7 @@ func TestProcessesThatMissedAChangeOfShardsLearnItAndSplitNoRoom(t *testing.T) {
 	for _, p := range asleep {
 		g.check(p.Pause())
 	}
-	g.setShards(true, "has version 3", g.first, g.second)
+	g.addShard()
 	g.setShards(true, "has version 3", g.first, g.second)
 	for _, p := range asleep {
 		g.check(p.Resume())
@@ -115,7 +134,7 @@ func TestProcessesThatMissedAChangeOfShardsLearnItAndSplitNoRoom(t *testing.T) {
 
 func TestAShardThatWasTakenOutIsNeededNoMore(t *testing.T) {
 	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 1})
-	g.setShards(true, "has version 3", g.first, g.second)
+	g.addShard()
 	g.setShards(true, "has version 4", g.first)
 	g.check(g.extra.Process("s1").Kill())
 	stale, moved := g.startStray(cluster.Gateway, g.first, g.second), roomOf(1, "moved")
@@ -154,7 +173,7 @@ func TestAChangeOfShardsThatIsInterruptedIsUndoneOrCompleted(t *testing.T) {
 
 func TestALostShardStaysInTheListAndItsMeetingsGoOnOnceItIsFoundedAgain(t *testing.T) {
 	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 1})
-	g.setShards(true, "has version 3", g.first, g.second)
+	g.addShard()
 	ada, lost := g.enter("ada", roomOf(1, "moved"), g.Process("g1").SignalURL()), g.extra.Process("s1")
 	g.check(lost.Kill())
 	<-lost.Exited()
@@ -177,7 +196,7 @@ func TestALostShardStaysInTheListAndItsMeetingsGoOnOnceItIsFoundedAgain(t *testi
 // Nothing that the stale processes can reach knows of the second shard, so only the operator's command can keep them out.
 func TestAShardThatIsFoundedAgainTakesNoListFromStaleSettings(t *testing.T) {
 	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 1})
-	g.setShards(true, "has version 3", g.first, g.second)
+	g.addShard()
 	moved := roomOf(1, "moved")
 	g.enter("eve", moved, g.Process("g1").SignalURL())
 	lost, stale := g.Process("s1"), []*cluster.Process{g.Process("g1"), g.Process("w1")}
@@ -202,7 +221,7 @@ func TestAShardThatIsFoundedAgainTakesNoListFromStaleSettings(t *testing.T) {
 
 func TestAShardThatIsFoundedAgainInTheWrongPlaceHarmsNoOtherAndCanBeCorrected(t *testing.T) {
 	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 1})
-	g.setShards(true, "has version 3", g.first, g.second)
+	g.addShard()
 	gateway, lost := g.Process("g1"), g.extra.Process("s1")
 	g.enter("ada", roomOf(1, "before"), gateway.SignalURL())
 	g.check(lost.Kill())

@@ -63,7 +63,9 @@ func nextEpoch(last, claim *logpb.Claim, floor uint64) uint64 {
 func fence(t *Table, header Header, era uint32, time int64, history uint64) []byte {
 	d := &PendingBatch{table: t, Header: header, format: plainFormat}
 	d.Header.Time = max(time, t.header.Time+1)
-	d.Header.RollCallOwed = header.RollCallOwed || history != 0
+	if history != 0 && !header.RollCallOwed {
+		d.Header.RollCallOwed, d.Header.KeptGeneration = true, header.Generation()
+	}
 	if era != t.header.Era {
 		era = max(era, uint32(t.header.Floor>>generationShift)+1)
 		d.Header.Era, d.Header.Floor = era, uint64(era)<<generationShift

@@ -93,6 +93,8 @@ type Header struct {
 	NoticeOwed bool
 	// RollCallOwed is set from the start of a history until its leader has heard what the workers run.
 	RollCallOwed bool
+	// KeptGeneration is meanwhile that of the log which last served. A server that knows only an earlier one has missed a roll call already.
+	KeptGeneration uint32
 	// Reserve is empty before version.Reserve.
 	Reserve Reserve
 }
@@ -113,6 +115,9 @@ func (h Header) Upgraded() bool { return h.Version() >= version.Current }
 
 // Upgrade commits the shard to this build's version, for good.
 func (h *Header) Upgrade() { h.version = version.Current }
+
+// Generation returns the upper half of the epoch at which new rooms start. It rises with each history.
+func (h Header) Generation() uint32 { return uint32(h.Floor >> generationShift) }
 
 // Place returns the shard's place among the cluster's shards, which is zero if it has none.
 func (h Header) Place() shardlist.Place { return shardlist.Place{Shard: h.Shard, Shards: h.Shards} }
@@ -142,7 +147,7 @@ func (h *Header) SetList(list *logpb.ShardList) {
 // Header.NoticeOwed is a 1 in the bits above a refusal's age. Earlier builds wrote other values there too.
 const noticeShift = 60
 
-// Header.RollCallOwed lies above the 32 bits of Shard, where version 5 drops it.
+// While a roll call is owed, 1 plus KeptGeneration lies above the 32 bits of Shard, where version 5 drops it.
 const rollCallShift = 32
 
 // refusalMemory is in microseconds. The age of a refusal lies above the 32 bits of Shards, where older builds drop it.
@@ -154,7 +159,8 @@ func (h *Header) appendTo(b []byte, format uint64) []byte {
 	if age := h.Time - h.Refused; h.Refused != 0 && age < refusalMemory {
 		shards |= uint64(age+1) << refusalShift
 	}
-	b = appendNumbers(b, format, uint64(h.Era), uint64(h.Time), h.Floor, flag(h.RollCallOwed)<<rollCallShift|uint64(h.Shard), shards, uint64(len(h.Draining)))
+	shard := flag(h.RollCallOwed)*(1+uint64(h.KeptGeneration))<<rollCallShift | uint64(h.Shard)
+	b = appendNumbers(b, format, uint64(h.Era), uint64(h.Time), h.Floor, shard, shards, uint64(len(h.Draining)))
 	for _, drain := range h.Draining {
 		b = appendNumbers(b, drain.ID, drain.Name)
 	}
@@ -179,7 +185,10 @@ func readHeader(r *reader) (_ Header, format uint64, _ error) {
 	era, time, floor, shard, shards := r.number(), r.number(), r.number(), r.number(), r.number()
 	h.Era, h.Time, h.Floor, h.Shard = uint32(era), int64(time), floor, uint32(shard)
 	h.NoticeOwed, shards = shards>>noticeShift == 1, shards&(1<<noticeShift-1)
-	h.Shards, h.RollCallOwed = uint32(shards), shard>>rollCallShift == 1
+	h.Shards = uint32(shards)
+	if owed := uint32(shard >> rollCallShift); owed != 0 && h.version != 0 {
+		h.RollCallOwed, h.KeptGeneration = true, owed-1
+	}
 	if shards>>refusalShift != 0 {
 		h.Refused = h.Time + 1 - int64(shards>>refusalShift)
 	}

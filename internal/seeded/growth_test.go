@@ -41,16 +41,6 @@ func TestRandomSchedulesOfAddedShards(t *testing.T) {
 
 // A gateway that was started with the old settings finds nothing amiss in the first shard.
 func TestAShardThatGoesBackToAnEarlierListMakesNoRoom(t *testing.T) {
-	restoreFromBeforeAnAddition(t, true)
-}
-
-// The worker too has restarted with the old settings, and the second shard is cut off, so nothing that the first hears knows of it.
-func TestAShardThatGoesBackWithItsWorkersMakesNoRoom(t *testing.T) {
-	knownbug.Expect(t, "stores 1 and 2 both have")
-	restoreFromBeforeAnAddition(t, false)
-}
-
-func restoreFromBeforeAnAddition(t *testing.T, workerRemembers bool) {
 	g := newGrowth(t, 0)
 	first, second := g.shards[0], g.shards[1]
 	copied, stale := len(first.batches), g.lists[0]
@@ -67,9 +57,6 @@ func restoreFromBeforeAnAddition(t *testing.T, workerRemembers bool) {
 	g.search(active, create, 0)(awake)
 
 	first.restore(copied)
-	if !workerRemembers {
-		g.worker.ListVersion = stale.GetVersion()
-	}
 	g.search(stale, create, 0)(awake)
 	first.start(active)
 	if !second.has(name) {

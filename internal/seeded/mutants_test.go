@@ -124,6 +124,7 @@ var mutants = []mutant{
 	{"ids skip at a break", TestIdsThatARestoreLostAreNotGivenOutAgain, "expectation", edits{mutate.Skip("skip-ids")}},
 	{"a room whose owner is ahead is claimed again", TestSomebodyWhomARestoredLogHasJoinsAgain, "P3", edits{mutate.False("owner-ahead")}},
 	{"only a worker that heard of a loss brings a room back", TestAnOwnerThatSleptThroughItsRoomsEndBringsNothingBack, "expectation", edits{mutate.True("recall-after-loss")}},
+	{"a worker that has missed a roll call is not asked again", TestAnOwnerThatMissedOneRollCallReplacesNothingAtTheNext, "expectation", edits{mutate.Value("written-off", "false")}},
 	{"a roll call waits for every worker", TestTheLatestOwnerHandsARoomBack, "expectation", edits{mutate.True("hear-all-workers")}},
 	{"a history has one roll call", TestAnOwnerThatMissesTheRollCallReplacesNothing, "expectation", edits{mutate.Skip("roll-call-once")}},
 	{"a room that is handed back gets new keys", TestARoomThatIsHandedBackKeepsItsSavedSettingsAndUsesNoKeyAgain, "expectation", edits{mutate.Skip("recall-breaks")}},

@@ -152,3 +152,21 @@ func TestARoomThatIsHandedBackKeepsItsSavedSettingsAndUsesNoKeyAgain(t *testing.
 		expect(t, "the breaks that drop its keys", len(d.state().Snapshot().GetBreaks()), 1)
 	})
 }
+
+// The branch that was lost had more commits than the log has made since.
+func TestAnOwnerThatMissedOneRollCallReplacesNothingAtTheNext(t *testing.T) {
+	inEachDisaster(t, func(t *testing.T, d *desk, prepare func(*desk) func()) {
+		strike := prepare(d)
+		d.arrive(d.asking("host"))
+		late := d.makeZombie()
+		late.shards.servedBeat.Progress += uint64(time.Hour.Microseconds())
+		d.owner().Kill()
+		strike()
+		d.command(&clusterpb.Command{Create: true, Change: changeOf(`policy {locked: true}`)})
+		d.endAndForget()
+		d.w.Run(time.Second)
+		late.shards.isolated = false
+		d.backUpDisks()()
+		expect(t, "a stranger gets in", d.arrive(d.asking("stranger")).attached != nil, false)
+	})
+}

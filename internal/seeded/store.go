@@ -230,7 +230,7 @@ func (s *Store) finish(leaderHeartbeat bool) {
 		return
 	}
 	for _, c := range s.clients {
-		beat := &clusterpb.LeaderHeartbeat{Term: s.number, Progress: s.progress(), History: s.history, TimeUs: s.micros(), ClusterVersion: s.table.Header().Version()}
+		beat := &clusterpb.LeaderHeartbeat{Term: s.number, Progress: s.progress(), Generation: s.table.Header().Generation(), History: s.history, TimeUs: s.micros(), ClusterVersion: s.table.Header().Version()}
 		c.served.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: beat}})
 	}
 }

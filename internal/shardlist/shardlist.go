@@ -42,11 +42,6 @@ func SameSeries(a, b *logpb.ShardList) bool {
 	return a.GetSeries() == b.GetSeries() && slices.Equal(base(a), base(b))
 }
 
-// AddsTo reports whether another list keeps every shard of a list that has names, with those names' chains. The first list may be nil.
-func AddsTo(list, other *logpb.ShardList) bool {
-	return list.GetVersion() != 0 && SameSeries(list, other) && Keeps(list, Serving(other))
-}
-
 // Extend returns the next list of a series. The shards must be ones that Keeps accepts, and those without names are pending.
 func Extend(list *logpb.ShardList, shards []*logpb.ShardList_Shard) *logpb.ShardList {
 	next, layout := successor(list, shards), LayoutOf(list)

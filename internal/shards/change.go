@@ -68,12 +68,20 @@ type change struct {
 	wanted, involved []*listed
 }
 
-// SetList makes the shards of a Config the cluster's, and returns the list. It needs admin credentials, and every
+// SetList makes the shards of a Config the cluster's. It returns the list, and the servers for which its pending shards wait. It needs admin credentials, and every
 // shard of both lists that has names or is to get any. Given the shards that have names, it undoes an interrupted change.
-func SetList(ctx context.Context, cfg Config) (*logpb.ShardList, error) {
+func SetList(ctx context.Context, cfg Config) (_ *logpb.ShardList, unready []string, _ error) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	c := &change{}
+	list, err := c.make(ctx, cfg)
+	if err != nil {
+		return nil, nil, err
+	}
+	return list, c.wanted[0].state.GetUnready(), nil
+}
+
+func (c *change) make(ctx context.Context, cfg Config) (*logpb.ShardList, error) {
 	if err := c.dial(ctx, cfg); err != nil {
 		return nil, fmt.Errorf("nothing was changed: %w", err)
 	}

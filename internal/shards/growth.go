@@ -2,7 +2,6 @@ package shards
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,16 +10,15 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/actor"
+	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/shardlist"
-	"github.com/lanternwork/lantern/internal/storeid"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 // A shard is added in two steps. The first list makes it pending, so that every worker and gateway links to it.
-// The second gives it names, for good, and follows only once they all have. So a wrong address or firewall turns nobody away.
+// The second gives it names, for good. The first shard commits that by itself, once all have it in their own settings and hear it.
 
 const (
 	// linkPatience is how long workers and gateways have to link to a pending shard.
@@ -42,17 +40,61 @@ func (c *change) grow(ctx context.Context) (*logpb.ShardList, error) {
 		list, err = c.advance(ctx, shardlist.Extend(list, listings(c.wanted)))
 	}
 	if err == nil && list.GetPending() > 0 {
-		if err = c.awaitLinks(ctx, list); err == nil {
-			list, err = c.advance(ctx, shardlist.Activate(list))
-		}
+		err = c.awaitLinks(ctx, list)
 	}
 	if err == nil {
 		err = c.copyCordons(ctx)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w\nCalls go on. Repeat this command to finish. While 'lantern status' says that a shard is pending, the old list takes that out again", err)
+		return nil, fmt.Errorf("%w\nCalls go on. Mend that, and repeat this command. While 'lantern status' says that a shard is pending, the old list takes that out again", err)
 	}
 	return list, nil
+}
+
+// inSettings reports whether the process's own settings have the shard at a position of its list.
+func (s *Set) inSettings(position int) bool {
+	sh := s.shard(position)
+	return position < len(s.given) && (s.given[position] == sh || s.given[position].identity.get() == sh.identity.get())
+}
+
+// pendingPositions returns those of the shards that have no names yet.
+func (s *Set) pendingPositions() (positions []int) {
+	for position := s.Count(); position < len(s.all()); position++ {
+		positions = append(positions, position)
+	}
+	return positions
+}
+
+// SendToPending is Send for each of those.
+func (s *Set) SendToPending(m *clusterpb.ToStore) {
+	for _, position := range s.pendingPositions() {
+		s.Send(position, m)
+	}
+}
+
+// doubtsPending reports whether a gateway's settings have a pending shard that it has yet to hear. That may
+// have had names for long, if the first shard was restored. Gateways alone ask for rooms to be made.
+func (l *layout) doubtsPending() bool {
+	s := l.set
+	unheard := func(position int) bool { return s.inSettings(position) && s.shard(position).heardUs.Load() == 0 }
+	return s.cfg.Hello.GetGateway() != "" && slices.ContainsFunc(s.pendingPositions(), unheard) //mutant:hear-pending-shards
+}
+
+// tellReadiness tells the first shard's leader whether this server is ready for the pending shards, if there are any.
+func (l *layout) tellReadiness(leader *link.Conn) {
+	s, pending := l.set, l.set.pendingPositions()
+	if len(pending) == 0 || !l.isServer() {
+		return
+	}
+	unready := func(position int) bool {
+		sh := s.shard(position)
+		return !s.inSettings(position) || l.accepted[sh] == nil || sh.promptFor() == 0
+	}
+	ready := l.list().GetVersion()
+	if slices.ContainsFunc(pending, unready) {
+		ready = 0
+	}
+	leader.Send(&clusterpb.ToStore{ReadyForList: &ready})
 }
 
 // upgradeAdded brings the stores that are being added to the cluster's version. No upgrade reaches a store that is in no list.
@@ -128,21 +170,4 @@ func (c *change) awaitLinks(ctx context.Context, list *logpb.ShardList) error {
 		}
 	}
 	return nil
-}
-
-// Remind offers a list to each leader of its first shard, on behalf of an added one. It returns when ctx ends.
-func Remind(ctx context.Context, config *tls.Config, list *logpb.ShardList) {
-	first, led := list.GetShards()[0], make(chan struct{}, 1)
-	set := Dial(ctx, Config{
-		Shards: [][]string{first.GetAddresses()}, IDs: []storeid.ID{storeid.ID(first.GetStore())}, TLS: config, Hello: new(clusterpb.Hello),
-		OnLeader: func(int) { actor.Signal(led) }, alone: true,
-	})
-	for {
-		select {
-		case <-led:
-			set.Send(0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_StartList{StartList: &clusterpb.StartList{List: list, OnlyAdds: true}}})
-		case <-ctx.Done():
-			return
-		}
-	}
 }

@@ -101,6 +101,10 @@ func (l *layout) accept(sh *shard, leader *link.Conn, beat *clusterpb.LeaderHear
 	if beat.GetListVersion() == 0 { // It has checked the place that the process gives it, unless that has a list to offer.
 		agrees = l.list() == nil || !l.isServer()
 	}
+	agrees = agrees && (sh.index >= l.set.Count() || !l.doubtsPending())
+	if sh.index == 0 {
+		l.tellReadiness(leader)
+	}
 	if agrees {
 		l.accepted[sh] = beat
 	} else {

@@ -59,6 +59,8 @@ type Set struct {
 	adopted chan struct{}
 	// list is the newest that the process has taken for its own, or nil. Only layout changes it, and after shards.
 	list atomic.Pointer[logpb.ShardList]
+	// given has the shards of the settings.
+	given []*shard
 	// absent stands for any position that the list no longer has. It is never linked.
 	absent *shard
 	layout layout
@@ -74,6 +76,7 @@ func Dial(ctx context.Context, cfg Config) *Set {
 	for i, addresses := range cfg.Shards {
 		given = append(given, newShard(s, i, ids[i], addresses))
 	}
+	s.given = given
 	s.shards.Store(&given)
 	go s.connect(ctx, given)
 	return s

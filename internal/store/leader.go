@@ -38,6 +38,8 @@ type leader struct {
 	// writes are taken from the queue, and wait for a batch with space.
 	writes []request
 	parser lead.AppendParser
+	// readySince is since when every server has been ready for the pending shards.
+	readySince time.Time
 
 	// backgroundTasks are the work that must not hold up commits.
 	backgroundTasks sync.WaitGroup
@@ -48,7 +50,7 @@ type leader struct {
 // fails. It returns an error only if the stored log cannot be used.
 func (r *replica) lead(ctx context.Context) error {
 	ctx, depose := context.WithCancel(ctx)
-	l := &leader{replica: r}
+	l := &leader{replica: r, readySince: time.Now()}
 	defer l.backgroundTasks.Wait()
 	defer depose()
 	l.backgroundTasks.Go(func() {
@@ -60,7 +62,6 @@ func (r *replica) lead(ctx context.Context) error {
 		return err
 	}
 	l.backgroundTasks.Go(func() { l.term.Bulk.Run(ctx) })
-	l.backgroundTasks.Go(func() { l.remindWhileOrphan(ctx) }) //mutant:orphan-reminds
 	r.links.setLeading(true)
 	defer r.links.setLeading(false)
 	leadingNow.Set(1)
@@ -162,9 +163,6 @@ func (l *leader) fence(ctx context.Context) error {
 		now = time.Now()
 		if l.table.Len() > 0 {
 			cfg.Outage = now.Sub(l.clock.when(previous.Time))
-		}
-		if compared && previous.ListVersion != 0 {
-			cfg.Compared = now
 		}
 		cfg.Store, cfg.History = l.member.History()
 		cfg.Kept = l.member.Kept()
@@ -288,6 +286,7 @@ func (l *leader) finish(result batchlog.Result) error {
 	if flight.heartbeat {
 		l.sendHeartbeat()
 		l.tendSpace()
+		l.tendPendingShards(committed)
 		l.term.TellStandings()
 		recordCensus(l.term.Placer.Census())
 		recordQueues(len(l.writes)+l.links.writes.len(), l.links.calls.len(), l.term.Bulk.Size())
@@ -308,6 +307,7 @@ func (l *leader) sendHeartbeat() {
 	l.links.pin(l.table) // A heartbeat accepts its receiver.
 	beat := &clusterpb.LeaderHeartbeat{Term: l.number, Progress: l.progress(), Era: l.table.Header().Era, Founded: l.table.Header().Founded}
 	beat.Store, beat.History = l.member.History()
+	beat.Generation = l.table.Header().Generation()
 	beat.RaftTerm = l.raftTerm
 	beat.TimeUs, beat.Shards, beat.RoomVersion = l.clock.at(time.Now()), l.table.Header().Shards, l.table.Header().Version()
 	beat.ClusterVersion, beat.ListVersion = l.table.Header().Version(), l.table.Header().ListVersion
@@ -339,6 +339,7 @@ func (l *leader) handOver(ctx context.Context) {
 
 func (l *leader) describe() *clusterpb.Shard {
 	shard := &clusterpb.Shard{Leader: l.cfg.Member.Name, Term: l.number, Older: l.olderServers()}
+	shard.Unready, _ = l.unreadyServers()
 	for _, node := range l.member.Nodes() {
 		shard.Nodes = append(shard.Nodes, &clusterpb.NodeStatus{Name: node.Name, Voting: node.Voting, Reachable: node.Reachable})
 	}

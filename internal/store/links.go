@@ -181,6 +181,9 @@ func (l *links) read(p *peer) error {
 				continue
 			}
 		case nil:
+			if m.ReadyForList != nil {
+				p.readyForList.Store(m.GetReadyForList())
+			}
 			if m.GetAsk() {
 				p.upgrading.Store(m.GetUpgrading()) //mutant:late-upgrading
 				p.conn.Send(&clusterpb.FromStore{Node: l.nodeState.current()})
@@ -199,7 +202,7 @@ func (l *links) read(p *peer) error {
 		case *clusterpb.ToStore_SealShard:
 			allowed = role == credentials.Admin
 		case *clusterpb.ToStore_StartList:
-			allowed = (role != credentials.Store || kind.StartList.GetOnlyAdds()) && shardlist.Valid(kind.StartList.GetList())
+			allowed = role != credentials.Store && shardlist.Valid(kind.StartList.GetList())
 		case *clusterpb.ToStore_Locate:
 			if kind.Locate.GetCreate() {
 				allowed = role != credentials.Worker && room.CheckName(kind.Locate.GetRoom()) == nil

@@ -26,4 +26,19 @@ If every worker and gateway also restarted with the old `--store`, the cluster r
 
 **Cost.** An added shard's nodes should reach the first shard's `--listen`. They dial it only while they have no server.
 
-**Left.** A room can still be made twice until the offer arrives, as when the added shard is down too. Every disk and process that is in reach is then just as it was before the addition, when it had to serve. `TestAShardThatGoesBackWithItsWorkersMakesNoRoom` is expected to fail.
+That left a hole: a room could still be made twice until the offer arrived, as when the added shard was down too.
+
+## The settings must know first
+
+Every disk and process that is then in reach is just as it was before the addition, when the shard had to serve. So no rule of the store's can help, and the only other thing that lasts is the servers' settings.
+A file in which servers keep the list would have spared the restart, but pods keep no files, and a stale one would refuse a cluster that was founded again.
+
+**Fix.** An added shard stays pending until every linked worker and gateway has it in its own `--store` and hears it. The first shard then gives it its names, with no command.
+A server whose settings are ahead of a restored shard already used none until it heard the added one. A copy from while the shard was pending had the same hole, so a gateway that starts with a pending shard in its settings first waits to hear that.
+The reminder and its wait of 1.5 s are gone.
+
+**Test.** `e2e.TestAShardThatGoesBackWithItsServersMakesNoRoom` plays both copies on real processes, and each rule has a mutant. It replaces a marked test whose servers kept the old settings, which is now a state in which the added shard has no names.
+
+**Cost.** Adding a shard takes a rolling restart. A cordon that is made meanwhile is sent to the pending shard once, with no answer awaited.
+
+**Left.** Servers that were away throughout, or are put back on the old settings, are not protected. Nor is a copy from between the undoing of an addition and its repeat.

@@ -12,4 +12,4 @@
 
 **Cost.** After the store and all workers have restarted together, the first new rooms wait for up to 1.5 s.
 
-**Left.** This is a timer, so a reminder that takes longer still comes too late, and a second leader within that time does not wait. Bug 1012 says why the shard cannot wait for good.
+**Left.** This is a timer, so a reminder that takes longer still comes too late, and a second leader within that time does not wait. Bug 1012 has the rule that has since replaced both the timer and the reminder.

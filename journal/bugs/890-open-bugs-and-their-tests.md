@@ -30,7 +30,6 @@ The scenarios and measurements in the last column were not run again for this li
 | A shard that restarts whole takes seconds to return | `TestAShardServesWithinTwoSecondsOfItsQuorumHoweverLongItsLog` | |
 | A quorum is lost while a node gets a new name | `TestAQuorumLostInARenamingReturnsByItself` | |
 | An added shard depends on the older ones | `TestAnAddedShardMakesRoomsWhileAnOlderOneIsDown` (new) | No command moves a saved room, so a test has nothing to call |
-| A restore from before a shard was added can split a room | `TestAShardThatGoesBackWithItsWorkersMakesNoRoom` (new) | |
 | A store of one node cannot declare a restore | | The procedure does not exist, so a test has nothing to call: [bug 604](604-restored-log.md) |
 | Clients keep trying after a store is replaced by another | | It is the price of what `TestAnotherClustersGatewayNeitherEndsNorSplitsACall` requires |
 | A crash during a wide partition heals late | `TestAWorkerThatDiesUnderTheGuardIsReplacedWithNoGateway` | |

@@ -228,6 +228,9 @@ type ToStore struct {
 	Ask bool `protobuf:"varint,21,opt,name=ask,proto3" json:"ask,omitempty"`
 	// With a server's Hello or ask: when it last heard them, one of its shards had yet to commit the sender's version.
 	Upgrading bool `protobuf:"varint,190,opt,name=upgrading,proto3" json:"upgrading,omitempty"`
+	// With no kind, from a server to the first shard, while the list has pending shards: that
+	// list's version if the sender's own settings name them and it hears them, and else 0. From version 6.
+	ReadyForList *uint64 `protobuf:"varint,201,opt,name=ready_for_list,json=readyForList,proto3,oneof" json:"ready_for_list,omitempty"`
 	// With a call that changes something: a Drain, or a Locate that creates.
 	Attempt *Attempt `protobuf:"bytes,70,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// With a Locate or a Read, after FAILURE_NOT_CLEARED.
@@ -321,6 +324,13 @@ func (x *ToStore) GetUpgrading() bool {
 		return x.Upgrading
 	}
 	return false
+}
+
+func (x *ToStore) GetReadyForList() uint64 {
+	if x != nil && x.ReadyForList != nil {
+		return *x.ReadyForList
+	}
+	return 0
 }
 
 func (x *ToStore) GetAttempt() *Attempt {
@@ -1710,7 +1720,9 @@ type LeaderHeartbeat struct {
 	// The cluster version that the shard has committed. A leader of version 3 leaves it out.
 	ClusterVersion uint32 `protobuf:"varint,71,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The version of the list of shards that the shard has committed, or 0 if it has none.
-	ListVersion   uint64 `protobuf:"varint,100,opt,name=list_version,json=listVersion,proto3" json:"list_version,omitempty"`
+	ListVersion uint64 `protobuf:"varint,100,opt,name=list_version,json=listVersion,proto3" json:"list_version,omitempty"`
+	// The upper half of the epoch at which new rooms start. From version 6.
+	Generation    uint32 `protobuf:"varint,200,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1832,6 +1844,13 @@ func (x *LeaderHeartbeat) GetClusterVersion() uint32 {
 func (x *LeaderHeartbeat) GetListVersion() uint64 {
 	if x != nil {
 		return x.ListVersion
+	}
+	return 0
+}
+
+func (x *LeaderHeartbeat) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
 	}
 	return 0
 }
@@ -4101,9 +4120,7 @@ type StartList struct {
 	List  *logpb.ShardList       `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`
 	// Set in the call that decides a change, which the first shard takes only while it holds this seal.
 	// All other calls pass on a list that has been decided, or give a new cluster its first.
-	Seal uint64 `protobuf:"varint,2,opt,name=seal,proto3" json:"seal,omitempty"`
-	// Set by an added shard, whose word counts only if the list adds to the receiver's own.
-	OnlyAdds      bool `protobuf:"varint,3,opt,name=only_adds,json=onlyAdds,proto3" json:"only_adds,omitempty"`
+	Seal          uint64 `protobuf:"varint,2,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4150,13 +4167,6 @@ func (x *StartList) GetSeal() uint64 {
 		return x.Seal
 	}
 	return 0
-}
-
-func (x *StartList) GetOnlyAdds() bool {
-	if x != nil {
-		return x.OnlyAdds
-	}
-	return false
 }
 
 // Clearance says that some shards have passed a name on. They have neither its log nor its saved room, and never will again.
@@ -4585,7 +4595,9 @@ type Shard struct {
 	Linked    []string `protobuf:"bytes,170,rep,name=linked,proto3" json:"linked,omitempty"`
 	Vacancies []string `protobuf:"bytes,160,rep,name=vacancies,proto3" json:"vacancies,omitempty"`
 	// The ids of its cordons. Only an Inspect has them.
-	Cordons       []uint64 `protobuf:"fixed64,180,rep,packed,name=cordons,proto3" json:"cordons,omitempty"`
+	Cordons []uint64 `protobuf:"fixed64,180,rep,packed,name=cordons,proto3" json:"cordons,omitempty"`
+	// Names the workers and gateways that are not ready for the list's pending shards.
+	Unready       []string `protobuf:"bytes,200,rep,name=unready,proto3" json:"unready,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4728,6 +4740,13 @@ func (x *Shard) GetVacancies() []string {
 func (x *Shard) GetCordons() []uint64 {
 	if x != nil {
 		return x.Cordons
+	}
+	return nil
+}
+
+func (x *Shard) GetUnready() []string {
+	if x != nil {
+		return x.Unready
 	}
 	return nil
 }
@@ -4993,12 +5012,13 @@ var File_clusterpb_store_proto protoreflect.FileDescriptor
 
 const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\xb0\r\n" +
+	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\xef\r\n" +
 	"\aToStore\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x17\n" +
 	"\atime_us\x18\x11 \x01(\x03R\x06timeUs\x12\x10\n" +
 	"\x03ask\x18\x15 \x01(\bR\x03ask\x12\x1d\n" +
-	"\tupgrading\x18\xbe\x01 \x01(\bR\tupgrading\x122\n" +
+	"\tupgrading\x18\xbe\x01 \x01(\bR\tupgrading\x12*\n" +
+	"\x0eready_for_list\x18\xc9\x01 \x01(\x04H\x01R\freadyForList\x88\x01\x01\x122\n" +
 	"\aattempt\x18F \x01(\v2\x18.lantern.cluster.AttemptR\aattempt\x129\n" +
 	"\tclearance\x18\xaa\x01 \x01(\v2\x1a.lantern.cluster.ClearanceR\tclearance\x12.\n" +
 	"\x05hello\x18\x02 \x01(\v2\x16.lantern.cluster.HelloH\x00R\x05hello\x12:\n" +
@@ -5031,7 +5051,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"start_list\x18f \x01(\v2\x1a.lantern.cluster.StartListH\x00R\tstartList\x12/\n" +
 	"\x05yield\x18\xab\x01 \x01(\v2\x16.lantern.cluster.YieldH\x00R\x05yield\x12E\n" +
 	"\rrestore_rooms\x18\xbc\x05 \x01(\v2\x1d.lantern.cluster.RestoreRoomsH\x00R\frestoreRoomsB\x06\n" +
-	"\x04kind\"j\n" +
+	"\x04kindB\x11\n" +
+	"\x0f_ready_for_list\"j\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x14\n" +
 	"\x05route\x18\x02 \x01(\x04R\x05route\x12\x12\n" +
@@ -5109,7 +5130,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05store\x18( \x01(\x06R\x05store\x12!\n" +
 	"\flist_version\x18) \x01(\x04R\vlistVersion\x12'\n" +
 	"\x0fmedia_addresses\x18* \x03(\tR\x0emediaAddressesJ\x04\b\n" +
-	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b+\x10,\"\xfd\x02\n" +
+	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b+\x10,\"\x9e\x03\n" +
 	"\x0fLeaderHeartbeat\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bprogress\x18\x02 \x01(\x04R\bprogress\x12\x17\n" +
@@ -5124,7 +5145,10 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\afounded\x18\x8c\x01 \x01(\bR\afounded\x12!\n" +
 	"\froom_version\x18F \x01(\rR\vroomVersion\x12'\n" +
 	"\x0fcluster_version\x18G \x01(\rR\x0eclusterVersion\x12!\n" +
-	"\flist_version\x18d \x01(\x04R\vlistVersion\"\x83\x01\n" +
+	"\flist_version\x18d \x01(\x04R\vlistVersion\x12\x1f\n" +
+	"\n" +
+	"generation\x18\xc8\x01 \x01(\rR\n" +
+	"generation\"\x83\x01\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
 	"\x05owner\x18\x03 \x01(\v2\x13.lantern.log.WorkerR\x05owner\x128\n" +
@@ -5306,11 +5330,10 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\rFinishUpgrade\"3\n" +
 	"\tSealShard\x12\x12\n" +
 	"\x04seal\x18\x01 \x01(\x04R\x04seal\x12\x12\n" +
-	"\x04undo\x18\x02 \x01(\bR\x04undo\"h\n" +
+	"\x04undo\x18\x02 \x01(\bR\x04undo\"Q\n" +
 	"\tStartList\x12*\n" +
 	"\x04list\x18\x01 \x01(\v2\x16.lantern.log.ShardListR\x04list\x12\x12\n" +
-	"\x04seal\x18\x02 \x01(\x04R\x04seal\x12\x1b\n" +
-	"\tonly_adds\x18\x03 \x01(\bR\bonlyAdds\"j\n" +
+	"\x04seal\x18\x02 \x01(\x04R\x04sealJ\x04\b\x03\x10\x04\"j\n" +
 	"\tClearance\x12!\n" +
 	"\flist_version\x18\x01 \x01(\x04R\vlistVersion\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12$\n" +
@@ -5352,7 +5375,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\rR\x04size\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x8e\x04\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xa9\x04\n" +
 	"\x05Shard\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
@@ -5370,7 +5393,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"saved_next\x18y \x01(\rR\tsavedNext\x12\x17\n" +
 	"\x06linked\x18\xaa\x01 \x03(\tR\x06linked\x12\x1d\n" +
 	"\tvacancies\x18\xa0\x01 \x03(\tR\tvacancies\x12\x19\n" +
-	"\acordons\x18\xb4\x01 \x03(\x06R\acordons\"\xd1\x02\n" +
+	"\acordons\x18\xb4\x01 \x03(\x06R\acordons\x12\x19\n" +
+	"\aunready\x18\xc8\x01 \x03(\tR\aunready\"\xd1\x02\n" +
 	"\fWorkerStatus\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x16.lantern.cluster.HelloR\x05hello\x128\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1a.lantern.cluster.HeartbeatR\theartbeat\x12\x16\n" +

@@ -1,5 +1,6 @@
 # A tenth of fleet-short.yaml, of whose small rooms a third begin while a shard is added.
 # Start three more store nodes yourself, and run `lantern init` and `lantern shards set` about 5 s into the measured time.
+# The shard takes rooms once the workers and gateways have been restarted with it in --store.
 name: fleet-short-tenth-growth
 seed: 11
 duration: 40s

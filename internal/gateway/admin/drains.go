@@ -68,7 +68,9 @@ func (c *call) setDrains(named []*adminpb.Worker, undo bool) (*adminpb.Workers, 
 
 // tellAll returns how many shards refused.
 func (c *call) tellAll(drain *clusterpb.Drain) (refusals int, err error) {
-	replies, err := c.askAll(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Drain{Drain: drain}})
+	m := &clusterpb.ToStore{Kind: &clusterpb.ToStore_Drain{Drain: drain}}
+	c.Store.SendToPending(m)
+	replies, err := c.askAll(m)
 	if err != nil {
 		return 0, pending("the workers may have changed", err)
 	}

@@ -13,7 +13,8 @@ import (
 func (t *Term) Greet(from *Peer, heard *clusterpb.LeaderHeartbeat) {
 	lost := heard.GetHistory() != t.cfg.History && revisionOf(heard) > t.cfg.Kept
 	from.heardLost = from.heardLost || lost
-	if t.roll != nil {
+	from.writtenOff = heard.GetGeneration() < t.table.Header().KeptGeneration //mutant:written-off
+	if t.roll != nil && !from.writtenOff {
 		t.roll.loss = t.roll.loss || lost
 		t.roll.remembered = t.roll.remembered || heard.GetProgress() != 0
 	}

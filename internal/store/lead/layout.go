@@ -32,14 +32,6 @@ func (t *Term) outdated() bool {
 	return t.workersList > h.ListVersion || t.offered.version > h.ListVersion && h.Time < t.offered.untilUs
 }
 
-// reminderWithin covers an added shard's redial after a lost SYN. It is under the time for which a gateway repeats a question.
-const reminderWithin = 1500 * time.Millisecond
-
-// awaitsReminder reports whether the shard may have been restored just now, and no worker remembers the list from before.
-func (t *Term) awaitsReminder() bool {
-	return t.workersList == 0 && t.now.Before(t.cfg.Compared.Add(reminderWithin))
-}
-
 // seal keeps the shard empty while a new series is begun, or undoes that.
 func (t *Term) seal(m *clusterpb.SealShard) error {
 	switch h := &t.pendingBatch.Header; {
@@ -64,9 +56,6 @@ func (t *Term) seal(m *clusterpb.SealShard) error {
 func (t *Term) startList(m *clusterpb.StartList, from *clusterpb.Hello) error {
 	h, list := &t.pendingBatch.Header, m.GetList()
 	place := shardlist.PlaceOf(t.cfg.Store, shardlist.Stores(shardlist.Serving(list)))
-	if m.GetOnlyAdds() && !shardlist.AddsTo(h.List(), list) {
-		return nil // The cluster has gone another way since.
-	}
 	passedOn := from.GetWorker() != nil || from.GetGateway() != ""
 	if passedOn && list.GetVersion() > h.ListVersion {
 		t.offered = offer{list.GetVersion(), h.Time + offerLasts.Microseconds()}
@@ -91,6 +80,18 @@ func (t *Term) startList(m *clusterpb.StartList, from *clusterpb.Hello) error {
 	// A name's epochs must rise when it moves to another shard, since its webhooks' ids do.
 	h.Shard, h.Shards, h.Seal, h.Floor = place.Shard, place.Shards, 0, max(h.Floor, list.GetFloor())
 	return nil
+}
+
+// Activate has the next round give the pending shards of a list their names, unless a command has replaced that list.
+func (t *Term) Activate(listVersion uint64) { t.activates, t.round.news = listVersion, true }
+
+func (t *Term) activate() {
+	h := &t.pendingBatch.Header
+	if t.activates != 0 && t.activates == h.ListVersion && h.Seal == 0 {
+		_ = t.startList(&clusterpb.StartList{List: shardlist.Activate(h.List())}, nil) // A shard takes any later list of its series.
+		t.round.changesHeader = true
+	}
+	t.activates = 0
 }
 
 func (t *Term) empty() bool {

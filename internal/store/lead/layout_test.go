@@ -146,37 +146,3 @@ func TestAShardThatCannotTakeALaterListAnswersForNoName(t *testing.T) {
 }
 
 // The shard was restored, and a third was then added in the place of the one that now speaks.
-func TestAnAddedShardsListCountsOnlyIfItAddsToTheShardsOwn(t *testing.T) {
-	const third, fourth = 3, 4
-	s := newListedService(t)
-	adding := func(version uint64, stores ...uint64) *logpb.ShardList {
-		list := shardlist.Activate(shardlist.Extend(listOf(1, own), listOf(0, stores...).GetShards()))
-		list.Version = version
-		return list
-	}
-	s.start(adding(3, own, third), 0, done)
-	for _, c := range []struct {
-		list *logpb.ShardList
-		want uint64
-	}{{adding(5, own, other, fourth), 3}, {listOf(5, own, third), 3}, {adding(5, own, third, fourth), 5}} {
-		s.term.Handle(s.tool, &clusterpb.ToStore{Kind: &clusterpb.ToStore_StartList{StartList: &clusterpb.StartList{List: c.list, OnlyAdds: true}}})
-		s.commit(done)
-		if s.table.Header().ListVersion != c.want {
-			t.Errorf("after {%v}, the shard has version %d", c.list, s.table.Header().ListVersion)
-		}
-	}
-}
-
-func TestAShardThatRestartsWithItsWorkersAwaitsAnAddedOne(t *testing.T) {
-	for workersList, answers := range map[uint64][]string{
-		0: {"g: FAILURE_WRONG_SHARD", "g: reply w1/1"},
-		1: {"g: reply w1/1"},
-	} {
-		s := newListedService(t)
-		s.w.Hello.ListVersion, s.term.cfg.Compared = workersList, s.now
-		s.commit()
-		for _, answer := range answers { // They are a second apart.
-			s.create(answer)
-		}
-	}
-}

@@ -20,8 +20,6 @@ func (t *Term) checkName(c *call, name string) bool {
 	case t.outdated(): //mutant:list-behind
 		c.failure = clusterpb.Reply_FAILURE_WRONG_SHARD
 	case t.has(name):
-	case t.awaitsReminder(): //mutant:awaits-reminder
-		c.failure = clusterpb.Reply_FAILURE_WRONG_SHARD
 	case !last:
 		c.failure, c.clearance = clusterpb.Reply_FAILURE_PASSED_ON, &clusterpb.Clearance{ListVersion: h.ListVersion, Floor: h.Floor}
 		if refused := t.refusals.latest(name); refused != 0 {

@@ -81,6 +81,9 @@ func (t *Term) noteAnswer(sync request) {
 // lacksSomeOf reports whether a worker knows of records that a room's log has lost. One
 // that has heard of no lost commit may only have slept through the room's deletion, or its move.
 func (t *Term) lacksSomeOf(h holder) bool {
+	if h.worker.writtenOff {
+		return false
+	}
 	stored := t.table.Room(h.GetRoom())
 	if stored == nil {
 		_, _, listed := t.placeInChain(h.GetRoom())
@@ -117,7 +120,7 @@ func (t *Term) callRoll(view []health.Observation) (waits bool) {
 	case silent && !overdue && (roll.answered.IsZero() || t.now.Sub(roll.answered) < stragglerLimit):
 		return true
 	}
-	t.roll, t.round.rollTaken = nil, true
+	t.roll, t.round.changesHeader = nil, true
 	t.pendingBatch.Header.RollCallOwed = false //mutant:roll-call-once
 	return false
 }

@@ -39,8 +39,6 @@ type Config struct {
 	Kept uint64
 	// Describe returns what Inspect says of the shard's nodes.
 	Describe func() *clusterpb.Shard
-	// Compared is when the nodes compared their logs, if this is the first term since. Their list of shards may be an old one.
-	Compared time.Time
 	// RollCall has the term begin with one.
 	RollCall bool
 }
@@ -73,6 +71,8 @@ type Term struct {
 	// workersList is the latest version of the list of shards that a worker has named.
 	workersList uint64
 	offered     offer
+	// activates is the version of a list whose pending shards are to get their names, or 0.
+	activates uint64
 
 	preparing  map[string]*preparation
 	preloads   preloads
@@ -107,8 +107,8 @@ type round struct {
 	loaded []uint64
 	// news means that it has brought something for the placer to act on.
 	news bool
-	// rollTaken means that it ends the roll call.
-	rollTaken bool
+	// changesHeader means that it must commit, though it may have no operation.
+	changesHeader bool
 }
 
 // Report is what a round did, for logs and metrics.
@@ -255,6 +255,7 @@ func (t *Term) Seal(view []health.Observation, quorum int, force bool) []byte {
 		t.refreshStandbys()
 	}
 	t.workersList = latestList(view)
+	t.activate()
 	t.decideCalls()
 	t.pendingBatch.Header.NoticeOwed = t.notice.owed
 	t.pendingBatch.Header.Reserve = t.Placer.Reserve(t.pendingBatch.Header.Time)
@@ -285,7 +286,7 @@ func (t *Term) SealWrites(force bool) []byte {
 
 // idle reports whether the round has nothing to send or to report.
 func (r *round) idle() bool {
-	return !r.rollTaken && len(r.acks)+len(r.revokes)+len(r.calls)+len(r.prepares)+len(r.Verdicts)+
+	return !r.changesHeader && len(r.acks)+len(r.revokes)+len(r.calls)+len(r.prepares)+len(r.Verdicts)+
 		len(r.JoinLimits)+len(r.Listed)+len(r.Unlisted)+len(r.Quarantined)+len(r.Stalled)+len(r.Oversized) == 0
 }
 
