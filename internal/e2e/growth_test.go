@@ -224,7 +224,7 @@ func TestAShardThatGoesBackWithItsServersMakesNoRoom(t *testing.T) {
 				g.check(first.SaveDisk())
 			}
 			g.crashAndRestart(gateway)
-			g.awaitList(g.extra, 3)
+			g.awaitList(g.Cluster, 3)
 			name := roomOf(1, "saved")
 			g.rooms("", "create", name, "--metadata", "agenda")
 

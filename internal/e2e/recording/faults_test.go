@@ -5,6 +5,7 @@ package recording
 import (
 	"cmp"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/gateway/admin"
 	"github.com/lanternwork/lantern/internal/recorder/parts"
 	"github.com/lanternwork/lantern/internal/recorder/storage/storagetest"
 	"github.com/lanternwork/lantern/proto/adminpb"
@@ -192,13 +194,18 @@ func TestARecordingIsFinishedThoughTheStoreHasLostIt(t *testing.T) {
 	m.converse()
 	r := m.awaitPart(m.record("mp4")[0])
 	m.loseStore()
-	await(t, "recording.json", func() bool {
+	m.awaitOneFile(r)
+}
+
+func (m *meeting) awaitOneFile(r *adminpb.Recording) {
+	m.Helper()
+	await(m, "recording.json", func() bool {
 		described, err := os.ReadFile(filepath.Join(r.Location, "recording.json"))
 		return err == nil && protojson.Unmarshal(described, r) == nil
 	})
 	m.checkFiles(r)
 	if len(r.Files) != 1 {
-		t.Errorf("the recording is %v", r)
+		m.Errorf("the recording is %v", r)
 	}
 }
 
@@ -212,11 +219,34 @@ func (m *meeting) awaitPart(id string) *adminpb.Recording {
 	return r
 }
 
-// loseStore founds the store again on an empty disk.
-func (m *meeting) loseStore() {
+func TestARecordingGoesOnThoughTheStoreLosesItsDisk(t *testing.T) {
+	t.Parallel()
+	m := newMeeting(t, cluster.Config{Recorders: 1}, nil)
+	m.converse()
+	id := m.record("mp4")[0]
+	r := m.awaitPart(id)
+	m.loseDisk()
+	await(t, "the room to have the recording", func() bool {
+		back := new(adminpb.Recording)
+		return m.call(http.MethodGet, nil, back, admin.RecordingsPath(roomName, id)) == nil && back.State == r.State
+	})
+	m.stop(id)
+	m.awaitOneFile(r)
+}
+
+// loseStore also restarts the workers, which would hand their rooms back.
+func (m *meeting) loseStore() { m.loseDisk(m.cluster.Processes(cluster.Worker)...) }
+
+// loseDisk founds the store again on an empty disk. Some other processes crash with it.
+func (m *meeting) loseDisk(others ...*cluster.Process) {
 	store := m.cluster.Process("s1")
-	check(m, store.Kill())
-	<-store.Exited()
+	for _, p := range append(others, store) {
+		check(m, p.Kill())
+		<-p.Exited()
+	}
+	for _, p := range others {
+		check(m, p.Restart(m.deadline()))
+	}
 	check(m, cmp.Or(store.EmptyDisk(), store.Restart(m.deadline()), m.cluster.Init(m.deadline(), 0)))
 }
 
