@@ -1670,6 +1670,8 @@ components:
         rejected:
           $ref: '#/components/schemas/signal.Error'
           description: The request was not valid and changed nothing.
+        restricted:
+          $ref: '#/components/schemas/signal.Restrict'
         slots_grown:
           $ref: '#/components/schemas/signal.AddedSlots'
         subscribed:
@@ -1982,6 +1984,15 @@ components:
           description: starting, active or interrupted. An event with any other state takes the recording out of the roster. A recorder is sent media only while its recording is in the roster.
           type: string
       type: object
+    signal.Restrict:
+      description: Restrict replaces the viewers of one of the actor's tracks. Further events clear the slots of those who may no longer receive it.
+      properties:
+        track:
+          format: int64
+          type: integer
+        viewers:
+          $ref: '#/components/schemas/signal.Viewers'
+      type: object
     signal.Roster:
       description: Roster is a room's public state at one log position.
       properties:
@@ -2038,6 +2049,9 @@ components:
         crashes:
           format: int64
           type: integer
+        device:
+          description: The client's own words for its SDK, system and hardware. Only LiveKit's clients give any.
+          type: string
         downlink:
           $ref: '#/components/schemas/signal.Traffic'
         drains:
@@ -2145,6 +2159,9 @@ components:
             - SOURCE_SCREEN
             - SOURCE_SCREEN_AUDIO
           type: string
+        viewers:
+          $ref: '#/components/schemas/signal.Viewers'
+          description: If set, nobody else receives the track but recorders. It needs room version 6.
       type: object
     signal.Traffic:
       properties:
@@ -2178,6 +2195,14 @@ components:
         uplink_bytes:
           format: uint64
           type: string
+      type: object
+    signal.Viewers:
+      properties:
+        identities:
+          description: The worker sorts them.
+          items:
+            type: string
+          type: array
       type: object
   securitySchemes:
     adminToken:

@@ -39,6 +39,9 @@ func showSummary(row func(...any), s *signalpb.Summary) {
 	}
 	row("Identity", s.GetIdentity())
 	row("Stay", fmt.Sprint(s.GetSeconds(), " s")+when(s.GetUnmeasuredSeconds() > 0, fmt.Sprintf(", of which %d s are not measured", s.GetUnmeasuredSeconds())))
+	if s.GetDevice() != "" {
+		row("Device", fmt.Sprintf("%q", s.GetDevice()))
+	}
 	row("Path", known(len(s.GetPaths()) > 0, "%s", strings.Join(s.GetPaths(), ", "))+when(s.GetRelayed(), ", through a relay"))
 	row("Reconnects", s.GetReconnects())
 	row("Lost up", traffic(s.GetUplink()))

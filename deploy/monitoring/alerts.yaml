@@ -322,3 +322,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "No backup has been stored for over 26 hours."
+
+      - alert: LanternLiveKitClientsRejoin
+        expr: >-
+          sum(increase(lantern_gateway_livekit_rejoins_total[10m])) + sum(increase(lantern_gateway_livekit_resumes_total{call="lost"}[10m]))
+          > 10 + 0.01 * sum(lantern_gateway_livekit_calls)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "LiveKit's clients have to join again, and others see them leave."

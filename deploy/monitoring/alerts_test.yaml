@@ -349,3 +349,18 @@ tests:
           - exp_labels: {severity: ticket}
             exp_annotations:
               summary: No backup has been stored for over 26 hours.
+
+  - name: rejoins of LiveKit's clients open a ticket, and resumes do not
+    interval: 1m
+    input_series:
+      - {series: 'lantern_gateway_livekit_calls', values: 1000x40}
+      - {series: 'lantern_gateway_livekit_rejoins_total', values: 0+1x40}
+      - {series: 'lantern_gateway_livekit_resumes_total{call="rebuilt"}', values: 0+100x40}
+      - {series: 'lantern_gateway_livekit_resumes_total{call="lost"}', values: 0x20 0+3x20}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: LanternLiveKitClientsRejoin, exp_alerts: []}
+      - eval_time: 35m
+        alertname: LanternLiveKitClientsRejoin
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "LiveKit's clients have to join again, and others see them leave."}

@@ -60,7 +60,13 @@ func (d delegated) SendDTLS(epoch uint64, m *clusterpb.Dtls) {
 	d.client.room.Load().do(func(time.Time, *session.Room) { d.client.session.SendDTLS(epoch, m) })
 }
 
-func (d delegated) Charge(size int) time.Duration { return d.client.sender.delay(time.Now(), size) }
+func (d delegated) Charge(size int) time.Duration {
+	sender, now := d.client.sender, time.Now()
+	if size >= costBytes && sender.files.AllowN(now, size) {
+		size = 0
+	}
+	return sender.delay(now, size)
+}
 
 func (d delegated) Close(goodbye *signalpb.Goodbye) {
 	c := d.client

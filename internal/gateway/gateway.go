@@ -123,7 +123,12 @@ func run(ctx context.Context, cfg Config, open func(context.Context, net.Listene
 		return err
 	}
 
-	if g.livekit, err = rtc.NewServer(rtc.Config{Keys: g.tokenKeys, Opener: g.opener, Sealer: g.credentials, Version: g.version, Isolated: g.health.isolated.Load, Hold: g.hold}); err != nil {
+	api := admin.Handler(admin.Config{Gateway: cfg.Name, Store: g.store, Verify: g.verify, Trust: trust, Command: g.command, Sealer: g.credentials})
+	service := roomservice.Config{Keys: g.tokenKeys, API: api}
+	g.livekit, err = rtc.NewServer(rtc.Config{
+		Keys: g.tokenKeys, Opener: g.opener, Sealer: g.credentials, Prepare: service.Prepare, Version: g.version, Isolated: g.health.isolated.Load, Hold: g.hold,
+	})
+	if err != nil {
 		return err
 	}
 	mux := http.NewServeMux()
@@ -131,9 +136,8 @@ func run(ctx context.Context, cfg Config, open func(context.Context, net.Listene
 	mux.HandleFunc("POST /v1/signal", g.takeBeacon)
 	whip.Register(mux, whip.Config{Verify: g.verify, Opener: g.opener})
 	g.livekit.Register(mux)
-	api := admin.Handler(admin.Config{Gateway: cfg.Name, Store: g.store, Verify: g.verify, Trust: trust, Command: g.command, Sealer: g.credentials})
 	mux.Handle("/v1/", api)
-	mux.Handle("/twirp/", roomservice.Handler(roomservice.Config{Keys: g.tokenKeys, API: api}))
+	mux.Handle("/twirp/", roomservice.Handler(service))
 	mux.HandleFunc("GET /readyz", g.serveReadiness)
 	mux.Handle("/", web.Handler())
 	server := &http.Server{

@@ -16,6 +16,9 @@ const (
 	messageBurst = 1000
 	costBytes    = 1 << 10
 
+	// A LiveKit client sends files as messages. For up to fileBurst bytes, which come back at fileRate a second, their size costs nothing.
+	fileRate, fileBurst = 32 << 10, 8 << 20
+
 	// A sender is read at inputRate bytes a second, which is over twice what the limit on messages lets
 	// through. A connection that is not attached needs little more than its first message.
 	inputRate, inputBurst           = 512 << 10, 4 << 20
@@ -31,10 +34,13 @@ const (
 )
 
 // limits is what one sender may still send.
-type limits struct{ input, messages, lossy *rate.Limiter }
+type limits struct{ input, messages, lossy, files *rate.Limiter }
 
 func newLimits() limits {
-	return limits{rate.NewLimiter(inputRate, inputBurst), rate.NewLimiter(messageRate, messageBurst), rate.NewLimiter(room.LossyRate, room.LossyBurst)}
+	return limits{
+		rate.NewLimiter(inputRate, inputBurst), rate.NewLimiter(messageRate, messageBurst),
+		rate.NewLimiter(room.LossyRate, room.LossyBurst), rate.NewLimiter(fileRate, fileBurst),
+	}
 }
 
 // delay charges for a message, or returns how long it must wait until it can be paid for.

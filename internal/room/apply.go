@@ -175,6 +175,8 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 		s.publish(kind.Published)
 	case *signalpb.Event_Unpublished:
 		s.unpublish(kind.Unpublished.Track)
+	case *signalpb.Event_Restricted:
+		s.applyRestriction(kind.Restricted)
 	case *signalpb.Event_Muted:
 		if track := proto.CloneOf(s.tracks[kind.Muted.Track]); track != nil {
 			track.Muted = kind.Muted.Muted

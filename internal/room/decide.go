@@ -109,11 +109,16 @@ func (d decision) validate(change *signalpb.Change) *signalpb.Error {
 		return d.mayTouchTrack(kind.Unpublish.GetTrack())
 	case *signalpb.Change_Mute:
 		return d.mute(kind.Mute)
+	case *signalpb.Change_Restrict:
+		return d.restrict(kind.Restrict)
 	case *signalpb.Change_Subscribe:
 		return d.subscribe(kind.Subscribe)
 	case *signalpb.Change_Leave:
 		return d.leave(kind.Leave)
 	case *signalpb.Change_Reconnect:
+		if Tethered(d.actor) { // It may have subscribed as somebody's second connection.
+			return refuse(signalpb.Error_CODE_INVALID, "a transport whose DTLS ends in a gateway cannot be replaced")
+		}
 		return d.reconnect(kind.Reconnect)
 	case *signalpb.Change_Extend:
 		return d.extend(kind.Extend)
@@ -165,10 +170,11 @@ func (d decision) publish(track *signalpb.Track) *signalpb.Error {
 	if !mayHave(d.grants, track) && !silenced {
 		return mayUnmute(d.grants, track.Source)
 	}
+	viewers, refusal := d.sortedViewers(track.Viewers)
 	track = proto.CloneOf(track)
-	track.Id, track.Participant = d.lastID+1, d.self
+	track.Id, track.Participant, track.Viewers = d.lastID+1, d.self, viewers
 	d.entry.Event.Kind = &signalpb.Event_Published{Published: track}
-	return nil
+	return refusal
 }
 
 // checkNewTrack refuses a track that does not fit its publisher's transport, or her other tracks.
@@ -214,6 +220,9 @@ func (d decision) subscribe(sub *signalpb.Subscription) *signalpb.Error {
 	track := d.tracks[sub.Track]
 	if track == nil {
 		return refuse(signalpb.Error_CODE_NOT_FOUND, "there is no track %d", sub.Track)
+	}
+	if !d.mayView(d.actor, track) { //mutant:viewers-only
+		return refuse(signalpb.Error_CODE_FORBIDDEN, "the publisher of track %d keeps it from this participant", sub.Track)
 	}
 	if !fits(d.actor, sub.Slot, track) {
 		return refuse(signalpb.Error_CODE_INVALID, "track %d is %v, and slot %d is for the other kind of media", sub.Track, track.Codec, sub.Slot)

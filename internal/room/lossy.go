@@ -5,7 +5,7 @@ const (
 	// MaxLossy bounds the topic and data together, in bytes.
 	MaxLossy = 1 << 10
 	// A participant may send LossyRate a second, after a burst of LossyBurst.
-	LossyRate  = 30
+	LossyRate  = 60
 	LossyBurst = 60
 	// LossyDeliveries bounds a room's messages a second, times their recipients.
 	LossyDeliveries = 50_000

@@ -156,7 +156,7 @@ func (s *State) grant(m *logpb.Member, grants *signalpb.Grants, override *logpb.
 // Owed returns the entries that mute or end the tracks which their publishers may no longer send, and those of owedToRecordings, owedByReceivers and owedByMovers.
 // The owner adds them after a takeover, since its predecessor may have failed before it added OwedAfter's.
 func (s *State) Owed() []*logpb.Entry {
-	return slices.Concat(s.owed(maps.Keys(s.tracks)), s.owedToRecordings(), s.owedByReceivers(),
+	return slices.Concat(s.owed(maps.Keys(s.tracks)), s.owedToRecordings(), s.owedByReceivers(), s.owedByViewers(slices.Sorted(maps.Keys(s.tracks))...),
 		s.owedByMovers()) //mutant:finish-moves
 }
 
@@ -164,6 +164,9 @@ func (s *State) Owed() []*logpb.Entry {
 func (s *State) OwedAfter(event *signalpb.Event) []*logpb.Entry {
 	if event.GetEnded() != nil || event.GetRecording() != nil { //mutant:enforce-recordings
 		return s.owedToRecordings()
+	}
+	if event.GetRestricted() != nil { //mutant:clear-viewers
+		return s.owedByViewers(event.GetRestricted().Track)
 	}
 	if event.GetMoveResult() != nil {
 		return s.owedByMovers()

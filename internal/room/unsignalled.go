@@ -55,7 +55,7 @@ func (s *State) judgeOffer(admission *clusterpb.Admission, grants *signalpb.Gran
 			return nil, refusal
 		}
 		track = proto.CloneOf(track)
-		track.Participant, track.Id = s.lastID+1, s.lastID+2+uint32(i)
+		track.Participant, track.Id, track.Viewers = s.lastID+1, s.lastID+2+uint32(i), nil
 		entries = append(entries, &logpb.Entry{Event: &signalpb.Event{Actor: track.Participant, Kind: &signalpb.Event_Published{Published: track}}})
 	}
 	return entries, nil

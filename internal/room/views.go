@@ -76,7 +76,7 @@ func (s *State) choose(m *logpb.Member, slot, shown uint32, candidates []*signal
 	var best *signalpb.Track
 	var bestRank []int64
 	for _, track := range candidates {
-		if payloadType, _ := media.PayloadTypes(t, track.Codec); payloadType == 0 || !fits(m, slot, track) || !media.Readable(t, track) {
+		if payloadType, _ := media.PayloadTypes(t, track.Codec); payloadType == 0 || !fits(m, slot, track) || !media.Readable(t, track) || track.Viewers != nil {
 			continue
 		}
 		talked := talking[track.Participant]

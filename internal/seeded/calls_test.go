@@ -64,3 +64,36 @@ func TestAGatewayThatHasLostACallChangesNothing(t *testing.T) {
 		expect(t, "the first gateway is hung up on", first.closed != nil, true)
 	})
 }
+
+func TestATrackIsKeptFromThoseWhomItsPublisherDoesNotList(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		const forbidden = signalpb.Error_CODE_FORBIDDEN
+		viewer := func(identity string, receivesFor uint32) *deskSession {
+			pass := d.pass(identity)
+			pass.Transport.VideoSlots, pass.Transport.Vp8PayloadType = 1, 96
+			pass.Transport.GatewayDtls, pass.Transport.ReceivesFor, pass.Grants.Hidden = receivesFor != 0, receivesFor, receivesFor != 0
+			return d.join(pass)
+		}
+		ada, bob, eve := viewer("ada", 0), viewer("bob", 0), viewer("eve", 0)
+		bobs, eves := viewer("his second", bob.attached.Participant), viewer("her second", eve.attached.Participant)
+		ada.ask(`publish{source:SOURCE_CAMERA codec:CODEC_VP8 mid:"1" layers{}}`)
+		track := ada.events[len(ada.events)-1].GetPublished().GetId()
+		watch, restrict := fmt.Sprintf(`subscribe{track:%d}`, track), fmt.Sprintf(`restrict{track:%d viewers{identities:["zoe", "bob"]}}`, track)
+		all := []*deskSession{bob, bobs, eve, eves}
+		for _, s := range all {
+			expect(t, "a subscription before", s.ask(watch), 0)
+		}
+		expect(t, "a restriction by somebody else", eve.ask(restrict), forbidden)
+		expect(t, "one by the publisher", ada.ask(restrict), 0)
+		for i, s := range all {
+			expect(t, "the slot is cleared", s.events[len(s.events)-1].GetSubscribed() != nil, i >= 2)
+		}
+		expect(t, "a second connection that would become an ordinary one", bobs.ask(`reconnect{}`), signalpb.Error_CODE_INVALID)
+		d.move((*Worker).Kill)
+		expect(t, "under the next owner", fmt.Sprint(bobs.resume().ask(watch), eves.resume().ask(watch)), fmt.Sprint(signalpb.Error_Code(0), forbidden))
+		eve = eve.resume()
+		expect(t, "her own subscription", eve.ask(watch), forbidden)
+		ada.resume().ask(fmt.Sprintf(`restrict{track:%d}`, track))
+		expect(t, "once it is open again", eve.ask(watch), 0)
+	})
+}

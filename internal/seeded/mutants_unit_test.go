@@ -59,6 +59,8 @@ var unitMutants = []struct {
 	{"a gateway's keys are logged once", "seeded", "TestAGatewaysKeysAreLoggedOnce", edits{mutate.Value("gateway-keys-once", "true")}},
 	{"a gateway that has lost a call is hung up on", "seeded", "TestAGatewayThatHasLostACallChangesNothing", edits{mutate.False("outranked-leave")}},
 	{"each of a message's recipients finds it again", "seeded", "TestAMessageReachesEachOfItsRecipientsAndNobodyElse", edits{mutate.Skip("index-recipients")}},
+	{"only a track's viewers subscribe to it", "seeded", "TestATrackIsKeptFromThoseWhomItsPublisherDoesNotList", edits{mutate.False("viewers-only")}},
+	{"a restriction clears the others' slots", "seeded", "TestATrackIsKeptFromThoseWhomItsPublisherDoesNotList", edits{mutate.False("clear-viewers")}},
 	{"only a tethered transport takes a gateway's keys", "seeded", "TestAGatewaysKeysAreLoggedOnce", edits{mutate.False("gateway-keys-only")}},
 	{"a second connection follows its participant", "seeded", "TestASecondConnectionFollowsItsParticipantWithoutItsGateway", edits{mutate.False("receivers-follow")}},
 	{"a slot that a client does not know is not probed", "media", "TestATetheredClientIsSentNothingOnIdleSlotsAfterACrash", edits{mutate.False("idle-slots-unknown")}},

@@ -51,6 +51,8 @@ const (
 	MovingCalls = 6
 	// Recipients lets a message have several.
 	Recipients = 6
+	// Viewers lets a publisher say who may receive a track.
+	Viewers = 6
 	// ShardDates has gateways date an undecided admin call by its shard's clock, in place of their own.
 	ShardDates = 6
 	// Usage has tallies count bytes.

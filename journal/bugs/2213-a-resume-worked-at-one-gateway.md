@@ -14,6 +14,8 @@
 
 | Case | Cause | Fix | Without sound |
 | --- | --- | --- | --- |
-| Two peer connections | The server's offer repeated its ICE credentials, so the receiving connection never restarted ICE | A relayed transport keeps its credentials for life. So one offer has false ones, and the next the true ones again | 10.5 s and a rejoin, then 6.0 s |
+| Two peer connections | The server's offer repeated its ICE credentials, so the receiving connection never restarted ICE | A relayed transport keeps its credentials for life. So if the path does not answer a probe, one offer has false ones, and the next the true ones again | 10.5 s and a rejoin, then 6.0 s |
 | The same | The owner followed a relayed client only by fresh SRTP or SRTCP, and a listener reports every 5 s | For 5 s after a resume, a nomination moves a client that sends nothing else | 1.1 s in Chromium, 0.5 s in Firefox |
 | A page shows a dialog | The proxy closed the silent socket after 5 s, and the call waited 20 s for a resume | A silent client is sent pongs, and a call lasts while its data channel answers | None |
+
+**What failed.** At first every resume had the decoy. Firefox's receiving connection failed once in a second such resume, 2 s after the first, on a path that worked.

@@ -43,7 +43,11 @@ type Call struct {
 	// The client's ICE username fragment in its last offer.
 	ClientUfrag   string `protobuf:"bytes,10,opt,name=client_ufrag,json=clientUfrag,proto3" json:"client_ufrag,omitempty"`
 	AutoSubscribe bool   `protobuf:"varint,11,opt,name=auto_subscribe,json=autoSubscribe,proto3" json:"auto_subscribe,omitempty"`
-	Restricted    bool   `protobuf:"varint,12,opt,name=restricted,proto3" json:"restricted,omitempty"`
+	// These two are only in a Handover. A token has them among its claims.
+	Restricted bool      `protobuf:"varint,12,opt,name=restricted,proto3" json:"restricted,omitempty"`
+	Audience   *Audience `protobuf:"bytes,13,opt,name=audience,proto3" json:"audience,omitempty"`
+	// By track: whether the app's server has subscribed her, or unsubscribed her.
+	Orders        map[uint32]bool `protobuf:"bytes,14,rep,name=orders,proto3" json:"orders,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +157,20 @@ func (x *Call) GetRestricted() bool {
 		return x.Restricted
 	}
 	return false
+}
+
+func (x *Call) GetAudience() *Audience {
+	if x != nil {
+		return x.Audience
+	}
+	return nil
+}
+
+func (x *Call) GetOrders() map[uint32]bool {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
 }
 
 type PeerConnection struct {
@@ -706,7 +724,7 @@ type Association_Channel struct {
 
 func (x *Association_Channel) Reset() {
 	*x = Association_Channel{}
-	mi := &file_livekitpb_call_proto_msgTypes[7]
+	mi := &file_livekitpb_call_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +736,7 @@ func (x *Association_Channel) String() string {
 func (*Association_Channel) ProtoMessage() {}
 
 func (x *Association_Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[7]
+	mi := &file_livekitpb_call_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +787,7 @@ type Association_Chunk struct {
 
 func (x *Association_Chunk) Reset() {
 	*x = Association_Chunk{}
-	mi := &file_livekitpb_call_proto_msgTypes[8]
+	mi := &file_livekitpb_call_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +799,7 @@ func (x *Association_Chunk) String() string {
 func (*Association_Chunk) ProtoMessage() {}
 
 func (x *Association_Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[8]
+	mi := &file_livekitpb_call_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +861,7 @@ var File_livekitpb_call_proto protoreflect.FileDescriptor
 
 const file_livekitpb_call_proto_rawDesc = "" +
 	"\n" +
-	"\x14livekitpb/call.proto\x12\x0flantern.livekit\x1a\x13livekitpb/rtc.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xc6\x03\n" +
+	"\x14livekitpb/call.proto\x12\x0flantern.livekit\x1a\x13livekitpb/rtc.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xf3\x04\n" +
 	"\x04Call\x12A\n" +
 	"\vconnections\x18\x01 \x03(\v2\x1f.lantern.livekit.PeerConnectionR\vconnections\x12\x1c\n" +
 	"\tcommitted\x18\x03 \x01(\rR\tcommitted\x12@\n" +
@@ -860,7 +878,12 @@ const file_livekitpb_call_proto_rawDesc = "" +
 	"\x0eauto_subscribe\x18\v \x01(\bR\rautoSubscribe\x12\x1e\n" +
 	"\n" +
 	"restricted\x18\f \x01(\bR\n" +
-	"restrictedJ\x04\b\x02\x10\x03\"\xb9\x02\n" +
+	"restricted\x125\n" +
+	"\baudience\x18\r \x01(\v2\x19.lantern.livekit.AudienceR\baudience\x129\n" +
+	"\x06orders\x18\x0e \x03(\v2!.lantern.livekit.Call.OrdersEntryR\x06orders\x1a9\n" +
+	"\vOrdersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\x02\x10\x03\"\xb9\x02\n" +
 	"\x0ePeerConnection\x12.\n" +
 	"\x06resume\x18\x01 \x01(\v2\x16.lantern.signal.ResumeR\x06resume\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12-\n" +
@@ -930,7 +953,7 @@ func file_livekitpb_call_proto_rawDescGZIP() []byte {
 	return file_livekitpb_call_proto_rawDescData
 }
 
-var file_livekitpb_call_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_livekitpb_call_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_livekitpb_call_proto_goTypes = []any{
 	(*Call)(nil),                // 0: lantern.livekit.Call
 	(*PeerConnection)(nil),      // 1: lantern.livekit.PeerConnection
@@ -939,32 +962,36 @@ var file_livekitpb_call_proto_goTypes = []any{
 	(*Publication)(nil),         // 4: lantern.livekit.Publication
 	(*Placement)(nil),           // 5: lantern.livekit.Placement
 	(*Handover)(nil),            // 6: lantern.livekit.Handover
-	(*Association_Channel)(nil), // 7: lantern.livekit.Association.Channel
-	(*Association_Chunk)(nil),   // 8: lantern.livekit.Association.Chunk
-	(*signalpb.Resume)(nil),     // 9: lantern.signal.Resume
-	(*AddTrack)(nil),            // 10: lantern.livekit.AddTrack
-	(*signalpb.Recalled)(nil),   // 11: lantern.signal.Recalled
-	(*UpdateSelf)(nil),          // 12: lantern.livekit.UpdateSelf
+	nil,                         // 7: lantern.livekit.Call.OrdersEntry
+	(*Association_Channel)(nil), // 8: lantern.livekit.Association.Channel
+	(*Association_Chunk)(nil),   // 9: lantern.livekit.Association.Chunk
+	(*Audience)(nil),            // 10: lantern.livekit.Audience
+	(*signalpb.Resume)(nil),     // 11: lantern.signal.Resume
+	(*AddTrack)(nil),            // 12: lantern.livekit.AddTrack
+	(*signalpb.Recalled)(nil),   // 13: lantern.signal.Recalled
+	(*UpdateSelf)(nil),          // 14: lantern.livekit.UpdateSelf
 }
 var file_livekitpb_call_proto_depIdxs = []int32{
 	1,  // 0: lantern.livekit.Call.connections:type_name -> lantern.livekit.PeerConnection
 	4,  // 1: lantern.livekit.Call.publications:type_name -> lantern.livekit.Publication
 	5,  // 2: lantern.livekit.Call.placements:type_name -> lantern.livekit.Placement
-	9,  // 3: lantern.livekit.PeerConnection.resume:type_name -> lantern.signal.Resume
-	2,  // 4: lantern.livekit.PeerConnection.records:type_name -> lantern.livekit.Records
-	3,  // 5: lantern.livekit.PeerConnection.association:type_name -> lantern.livekit.Association
-	7,  // 6: lantern.livekit.Association.channels:type_name -> lantern.livekit.Association.Channel
-	8,  // 7: lantern.livekit.Association.outgoing:type_name -> lantern.livekit.Association.Chunk
-	8,  // 8: lantern.livekit.Association.incoming:type_name -> lantern.livekit.Association.Chunk
-	10, // 9: lantern.livekit.Publication.add:type_name -> lantern.livekit.AddTrack
-	0,  // 10: lantern.livekit.Handover.call:type_name -> lantern.livekit.Call
-	11, // 11: lantern.livekit.Handover.stays:type_name -> lantern.signal.Recalled
-	12, // 12: lantern.livekit.Handover.updates:type_name -> lantern.livekit.UpdateSelf
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 3: lantern.livekit.Call.audience:type_name -> lantern.livekit.Audience
+	7,  // 4: lantern.livekit.Call.orders:type_name -> lantern.livekit.Call.OrdersEntry
+	11, // 5: lantern.livekit.PeerConnection.resume:type_name -> lantern.signal.Resume
+	2,  // 6: lantern.livekit.PeerConnection.records:type_name -> lantern.livekit.Records
+	3,  // 7: lantern.livekit.PeerConnection.association:type_name -> lantern.livekit.Association
+	8,  // 8: lantern.livekit.Association.channels:type_name -> lantern.livekit.Association.Channel
+	9,  // 9: lantern.livekit.Association.outgoing:type_name -> lantern.livekit.Association.Chunk
+	9,  // 10: lantern.livekit.Association.incoming:type_name -> lantern.livekit.Association.Chunk
+	12, // 11: lantern.livekit.Publication.add:type_name -> lantern.livekit.AddTrack
+	0,  // 12: lantern.livekit.Handover.call:type_name -> lantern.livekit.Call
+	13, // 13: lantern.livekit.Handover.stays:type_name -> lantern.signal.Recalled
+	14, // 14: lantern.livekit.Handover.updates:type_name -> lantern.livekit.UpdateSelf
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_livekitpb_call_proto_init() }
@@ -979,7 +1006,7 @@ func file_livekitpb_call_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_livekitpb_call_proto_rawDesc), len(file_livekitpb_call_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

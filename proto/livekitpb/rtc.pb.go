@@ -118,7 +118,7 @@ func (x Leave_Next) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Leave_Next.Descriptor instead.
 func (Leave_Next) EnumDescriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{20, 0}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type Outcome_Code int32
@@ -176,7 +176,7 @@ func (x Outcome_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_Code.Descriptor instead.
 func (Outcome_Code) EnumDescriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{23, 0}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type Qualities_Level int32
@@ -228,7 +228,7 @@ func (x Qualities_Level) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Qualities_Level.Descriptor instead.
 func (Qualities_Level) EnumDescriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{29, 0}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // PackedHello is the parameter join_request of a URL, in base64.
@@ -714,6 +714,7 @@ type ToClient struct {
 	//	*ToClient_Qualities
 	//	*ToClient_Pauses
 	//	*ToClient_Demand
+	//	*ToClient_Allowed
 	//	*ToClient_Token
 	//	*ToClient_TrackEnded
 	//	*ToClient_OldPong
@@ -873,6 +874,15 @@ func (x *ToClient) GetDemand() *Demand {
 	return nil
 }
 
+func (x *ToClient) GetAllowed() *Allowed {
+	if x != nil {
+		if x, ok := x.Kind.(*ToClient_Allowed); ok {
+			return x.Allowed
+		}
+	}
+	return nil
+}
+
 func (x *ToClient) GetToken() string {
 	if x != nil {
 		if x, ok := x.Kind.(*ToClient_Token); ok {
@@ -1006,6 +1016,10 @@ type ToClient_Demand struct {
 	Demand *Demand `protobuf:"bytes,14,opt,name=demand,proto3,oneof"`
 }
 
+type ToClient_Allowed struct {
+	Allowed *Allowed `protobuf:"bytes,15,opt,name=allowed,proto3,oneof"`
+}
+
 type ToClient_Token struct {
 	Token string `protobuf:"bytes,16,opt,name=token,proto3,oneof"`
 }
@@ -1065,6 +1079,8 @@ func (*ToClient_Qualities) isToClient_Kind() {}
 func (*ToClient_Pauses) isToClient_Kind() {}
 
 func (*ToClient_Demand) isToClient_Kind() {}
+
+func (*ToClient_Allowed) isToClient_Kind() {}
 
 func (*ToClient_Token) isToClient_Kind() {}
 
@@ -2004,6 +2020,7 @@ func (x *TrackSettings) GetHeight() uint32 {
 type Audience struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Everybody     bool                   `protobuf:"varint,1,opt,name=everybody,proto3" json:"everybody,omitempty"`
+	Viewers       []*Audience_Viewer     `protobuf:"bytes,2,rep,name=viewers,proto3" json:"viewers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2045,6 +2062,74 @@ func (x *Audience) GetEverybody() bool {
 	return false
 }
 
+func (x *Audience) GetViewers() []*Audience_Viewer {
+	if x != nil {
+		return x.Viewers
+	}
+	return nil
+}
+
+// Allowed tells a client whether a track's publisher lets it subscribe.
+type Allowed struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ParticipantSid string                 `protobuf:"bytes,1,opt,name=participant_sid,json=participantSid,proto3" json:"participant_sid,omitempty"`
+	TrackSid       string                 `protobuf:"bytes,2,opt,name=track_sid,json=trackSid,proto3" json:"track_sid,omitempty"`
+	Allowed        bool                   `protobuf:"varint,3,opt,name=allowed,proto3" json:"allowed,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Allowed) Reset() {
+	*x = Allowed{}
+	mi := &file_livekitpb_rtc_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Allowed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Allowed) ProtoMessage() {}
+
+func (x *Allowed) ProtoReflect() protoreflect.Message {
+	mi := &file_livekitpb_rtc_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Allowed.ProtoReflect.Descriptor instead.
+func (*Allowed) Descriptor() ([]byte, []int) {
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Allowed) GetParticipantSid() string {
+	if x != nil {
+		return x.ParticipantSid
+	}
+	return ""
+}
+
+func (x *Allowed) GetTrackSid() string {
+	if x != nil {
+		return x.TrackSid
+	}
+	return ""
+}
+
+func (x *Allowed) GetAllowed() bool {
+	if x != nil {
+		return x.Allowed
+	}
+	return false
+}
+
 // Sync follows a resume. It lists the tracks for which the client departs from its default.
 type Sync struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2057,7 +2142,7 @@ type Sync struct {
 
 func (x *Sync) Reset() {
 	*x = Sync{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[18]
+	mi := &file_livekitpb_rtc_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2154,7 @@ func (x *Sync) String() string {
 func (*Sync) ProtoMessage() {}
 
 func (x *Sync) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[18]
+	mi := &file_livekitpb_rtc_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2167,7 @@ func (x *Sync) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sync.ProtoReflect.Descriptor instead.
 func (*Sync) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{18}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Sync) GetSubscribe() *Subscribe {
@@ -2119,7 +2204,7 @@ type Simulate struct {
 
 func (x *Simulate) Reset() {
 	*x = Simulate{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[19]
+	mi := &file_livekitpb_rtc_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2216,7 @@ func (x *Simulate) String() string {
 func (*Simulate) ProtoMessage() {}
 
 func (x *Simulate) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[19]
+	mi := &file_livekitpb_rtc_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2229,7 @@ func (x *Simulate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Simulate.ProtoReflect.Descriptor instead.
 func (*Simulate) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{19}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Simulate) GetNodeFailure() bool {
@@ -2187,7 +2272,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[20]
+	mi := &file_livekitpb_rtc_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2284,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[20]
+	mi := &file_livekitpb_rtc_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2297,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{20}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Leave) GetRejoin() bool {
@@ -2249,7 +2334,7 @@ type UpdateSelf struct {
 
 func (x *UpdateSelf) Reset() {
 	*x = UpdateSelf{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[21]
+	mi := &file_livekitpb_rtc_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2261,7 +2346,7 @@ func (x *UpdateSelf) String() string {
 func (*UpdateSelf) ProtoMessage() {}
 
 func (x *UpdateSelf) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[21]
+	mi := &file_livekitpb_rtc_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2274,7 +2359,7 @@ func (x *UpdateSelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSelf.ProtoReflect.Descriptor instead.
 func (*UpdateSelf) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{21}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UpdateSelf) GetMetadata() string {
@@ -2314,7 +2399,7 @@ type Numbered struct {
 
 func (x *Numbered) Reset() {
 	*x = Numbered{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[22]
+	mi := &file_livekitpb_rtc_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2411,7 @@ func (x *Numbered) String() string {
 func (*Numbered) ProtoMessage() {}
 
 func (x *Numbered) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[22]
+	mi := &file_livekitpb_rtc_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2424,7 @@ func (x *Numbered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Numbered.ProtoReflect.Descriptor instead.
 func (*Numbered) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{22}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Numbered) GetRequest() uint32 {
@@ -2366,7 +2451,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[23]
+	mi := &file_livekitpb_rtc_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2378,7 +2463,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[23]
+	mi := &file_livekitpb_rtc_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2391,7 +2476,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{23}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Outcome) GetRequest() uint32 {
@@ -2466,7 +2551,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[24]
+	mi := &file_livekitpb_rtc_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2563,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[24]
+	mi := &file_livekitpb_rtc_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2576,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{24}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Ping) GetTimeMs() int64 {
@@ -2518,7 +2603,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[25]
+	mi := &file_livekitpb_rtc_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2530,7 +2615,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[25]
+	mi := &file_livekitpb_rtc_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +2628,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{25}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Pong) GetPingTimeMs() int64 {
@@ -2569,7 +2654,7 @@ type Participants struct {
 
 func (x *Participants) Reset() {
 	*x = Participants{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[26]
+	mi := &file_livekitpb_rtc_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2666,7 @@ func (x *Participants) String() string {
 func (*Participants) ProtoMessage() {}
 
 func (x *Participants) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[26]
+	mi := &file_livekitpb_rtc_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2679,7 @@ func (x *Participants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Participants.ProtoReflect.Descriptor instead.
 func (*Participants) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{26}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Participants) GetChanged() []*ParticipantInfo {
@@ -2613,7 +2698,7 @@ type RoomChanged struct {
 
 func (x *RoomChanged) Reset() {
 	*x = RoomChanged{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[27]
+	mi := &file_livekitpb_rtc_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2710,7 @@ func (x *RoomChanged) String() string {
 func (*RoomChanged) ProtoMessage() {}
 
 func (x *RoomChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[27]
+	mi := &file_livekitpb_rtc_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2723,7 @@ func (x *RoomChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomChanged.ProtoReflect.Descriptor instead.
 func (*RoomChanged) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{27}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RoomChanged) GetRoom() *Room {
@@ -2657,7 +2742,7 @@ type Speakers struct {
 
 func (x *Speakers) Reset() {
 	*x = Speakers{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[28]
+	mi := &file_livekitpb_rtc_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2754,7 @@ func (x *Speakers) String() string {
 func (*Speakers) ProtoMessage() {}
 
 func (x *Speakers) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[28]
+	mi := &file_livekitpb_rtc_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2767,7 @@ func (x *Speakers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Speakers.ProtoReflect.Descriptor instead.
 func (*Speakers) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{28}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Speakers) GetChanged() []*Speakers_Speaker {
@@ -2701,7 +2786,7 @@ type Qualities struct {
 
 func (x *Qualities) Reset() {
 	*x = Qualities{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[29]
+	mi := &file_livekitpb_rtc_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2713,7 +2798,7 @@ func (x *Qualities) String() string {
 func (*Qualities) ProtoMessage() {}
 
 func (x *Qualities) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[29]
+	mi := &file_livekitpb_rtc_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2726,7 +2811,7 @@ func (x *Qualities) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Qualities.ProtoReflect.Descriptor instead.
 func (*Qualities) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{29}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Qualities) GetChanged() []*Qualities_Quality {
@@ -2745,7 +2830,7 @@ type Pauses struct {
 
 func (x *Pauses) Reset() {
 	*x = Pauses{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[30]
+	mi := &file_livekitpb_rtc_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +2842,7 @@ func (x *Pauses) String() string {
 func (*Pauses) ProtoMessage() {}
 
 func (x *Pauses) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[30]
+	mi := &file_livekitpb_rtc_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +2855,7 @@ func (x *Pauses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pauses.ProtoReflect.Descriptor instead.
 func (*Pauses) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{30}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Pauses) GetChanged() []*Pauses_Pause {
@@ -2792,7 +2877,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[31]
+	mi := &file_livekitpb_rtc_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2804,7 +2889,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[31]
+	mi := &file_livekitpb_rtc_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2817,7 +2902,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{31}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Demand) GetTrackSid() string {
@@ -2844,7 +2929,14 @@ func (x *Demand) GetCodecs() []*Demand_OfCodec {
 type Hello_Client struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Sdk            int32                  `protobuf:"varint,1,opt,name=sdk,proto3" json:"sdk,omitempty"`
+	Version        string                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
 	Protocol       int32                  `protobuf:"varint,3,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	Os             string                 `protobuf:"bytes,4,opt,name=os,proto3" json:"os,omitempty"`
+	OsVersion      string                 `protobuf:"bytes,5,opt,name=os_version,json=osVersion,proto3" json:"os_version,omitempty"`
+	DeviceModel    string                 `protobuf:"bytes,6,opt,name=device_model,json=deviceModel,proto3" json:"device_model,omitempty"`
+	Browser        string                 `protobuf:"bytes,7,opt,name=browser,proto3" json:"browser,omitempty"`
+	BrowserVersion string                 `protobuf:"bytes,8,opt,name=browser_version,json=browserVersion,proto3" json:"browser_version,omitempty"`
+	Network        string                 `protobuf:"bytes,10,opt,name=network,proto3" json:"network,omitempty"`
 	ClientProtocol int32                  `protobuf:"varint,12,opt,name=client_protocol,json=clientProtocol,proto3" json:"client_protocol,omitempty"`
 	Capabilities   []int32                `protobuf:"varint,13,rep,packed,name=capabilities,proto3" json:"capabilities,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2853,7 +2945,7 @@ type Hello_Client struct {
 
 func (x *Hello_Client) Reset() {
 	*x = Hello_Client{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[32]
+	mi := &file_livekitpb_rtc_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +2957,7 @@ func (x *Hello_Client) String() string {
 func (*Hello_Client) ProtoMessage() {}
 
 func (x *Hello_Client) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[32]
+	mi := &file_livekitpb_rtc_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2888,11 +2980,60 @@ func (x *Hello_Client) GetSdk() int32 {
 	return 0
 }
 
+func (x *Hello_Client) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
 func (x *Hello_Client) GetProtocol() int32 {
 	if x != nil {
 		return x.Protocol
 	}
 	return 0
+}
+
+func (x *Hello_Client) GetOs() string {
+	if x != nil {
+		return x.Os
+	}
+	return ""
+}
+
+func (x *Hello_Client) GetOsVersion() string {
+	if x != nil {
+		return x.OsVersion
+	}
+	return ""
+}
+
+func (x *Hello_Client) GetDeviceModel() string {
+	if x != nil {
+		return x.DeviceModel
+	}
+	return ""
+}
+
+func (x *Hello_Client) GetBrowser() string {
+	if x != nil {
+		return x.Browser
+	}
+	return ""
+}
+
+func (x *Hello_Client) GetBrowserVersion() string {
+	if x != nil {
+		return x.BrowserVersion
+	}
+	return ""
+}
+
+func (x *Hello_Client) GetNetwork() string {
+	if x != nil {
+		return x.Network
+	}
+	return ""
 }
 
 func (x *Hello_Client) GetClientProtocol() int32 {
@@ -2918,7 +3059,7 @@ type Hello_Settings struct {
 
 func (x *Hello_Settings) Reset() {
 	*x = Hello_Settings{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[33]
+	mi := &file_livekitpb_rtc_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2930,7 +3071,7 @@ func (x *Hello_Settings) String() string {
 func (*Hello_Settings) ProtoMessage() {}
 
 func (x *Hello_Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[33]
+	mi := &file_livekitpb_rtc_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2963,7 +3104,7 @@ type AddTrack_Encoding struct {
 
 func (x *AddTrack_Encoding) Reset() {
 	*x = AddTrack_Encoding{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[36]
+	mi := &file_livekitpb_rtc_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +3116,7 @@ func (x *AddTrack_Encoding) String() string {
 func (*AddTrack_Encoding) ProtoMessage() {}
 
 func (x *AddTrack_Encoding) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[36]
+	mi := &file_livekitpb_rtc_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3014,7 +3155,7 @@ type Subscribe_Group struct {
 
 func (x *Subscribe_Group) Reset() {
 	*x = Subscribe_Group{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[37]
+	mi := &file_livekitpb_rtc_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +3167,7 @@ func (x *Subscribe_Group) String() string {
 func (*Subscribe_Group) ProtoMessage() {}
 
 func (x *Subscribe_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[37]
+	mi := &file_livekitpb_rtc_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3049,6 +3190,75 @@ func (x *Subscribe_Group) GetSids() []string {
 	return nil
 }
 
+// Viewer names somebody by her identity, or else by her sid.
+type Audience_Viewer struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ParticipantSid string                 `protobuf:"bytes,1,opt,name=participant_sid,json=participantSid,proto3" json:"participant_sid,omitempty"`
+	AllTracks      bool                   `protobuf:"varint,2,opt,name=all_tracks,json=allTracks,proto3" json:"all_tracks,omitempty"`
+	TrackSids      []string               `protobuf:"bytes,3,rep,name=track_sids,json=trackSids,proto3" json:"track_sids,omitempty"`
+	Identity       string                 `protobuf:"bytes,4,opt,name=identity,proto3" json:"identity,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Audience_Viewer) Reset() {
+	*x = Audience_Viewer{}
+	mi := &file_livekitpb_rtc_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Audience_Viewer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Audience_Viewer) ProtoMessage() {}
+
+func (x *Audience_Viewer) ProtoReflect() protoreflect.Message {
+	mi := &file_livekitpb_rtc_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Audience_Viewer.ProtoReflect.Descriptor instead.
+func (*Audience_Viewer) Descriptor() ([]byte, []int) {
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{17, 0}
+}
+
+func (x *Audience_Viewer) GetParticipantSid() string {
+	if x != nil {
+		return x.ParticipantSid
+	}
+	return ""
+}
+
+func (x *Audience_Viewer) GetAllTracks() bool {
+	if x != nil {
+		return x.AllTracks
+	}
+	return false
+}
+
+func (x *Audience_Viewer) GetTrackSids() []string {
+	if x != nil {
+		return x.TrackSids
+	}
+	return nil
+}
+
+func (x *Audience_Viewer) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
 // Received is the number of the last reliable packet from a sender who has sent any in the last 30 s.
 type Sync_Received struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3059,7 +3269,7 @@ type Sync_Received struct {
 
 func (x *Sync_Received) Reset() {
 	*x = Sync_Received{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[38]
+	mi := &file_livekitpb_rtc_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3071,7 +3281,7 @@ func (x *Sync_Received) String() string {
 func (*Sync_Received) ProtoMessage() {}
 
 func (x *Sync_Received) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[38]
+	mi := &file_livekitpb_rtc_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3084,7 +3294,7 @@ func (x *Sync_Received) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sync_Received.ProtoReflect.Descriptor instead.
 func (*Sync_Received) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{18, 0}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *Sync_Received) GetSequence() uint32 {
@@ -3105,7 +3315,7 @@ type Speakers_Speaker struct {
 
 func (x *Speakers_Speaker) Reset() {
 	*x = Speakers_Speaker{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[40]
+	mi := &file_livekitpb_rtc_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3117,7 +3327,7 @@ func (x *Speakers_Speaker) String() string {
 func (*Speakers_Speaker) ProtoMessage() {}
 
 func (x *Speakers_Speaker) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[40]
+	mi := &file_livekitpb_rtc_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3130,7 +3340,7 @@ func (x *Speakers_Speaker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Speakers_Speaker.ProtoReflect.Descriptor instead.
 func (*Speakers_Speaker) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{28, 0}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *Speakers_Speaker) GetParticipantSid() string {
@@ -3166,7 +3376,7 @@ type Qualities_Quality struct {
 
 func (x *Qualities_Quality) Reset() {
 	*x = Qualities_Quality{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[41]
+	mi := &file_livekitpb_rtc_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3388,7 @@ func (x *Qualities_Quality) String() string {
 func (*Qualities_Quality) ProtoMessage() {}
 
 func (x *Qualities_Quality) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[41]
+	mi := &file_livekitpb_rtc_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3401,7 @@ func (x *Qualities_Quality) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Qualities_Quality.ProtoReflect.Descriptor instead.
 func (*Qualities_Quality) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{29, 0}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *Qualities_Quality) GetParticipantSid() string {
@@ -3226,7 +3436,7 @@ type Pauses_Pause struct {
 
 func (x *Pauses_Pause) Reset() {
 	*x = Pauses_Pause{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[42]
+	mi := &file_livekitpb_rtc_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3238,7 +3448,7 @@ func (x *Pauses_Pause) String() string {
 func (*Pauses_Pause) ProtoMessage() {}
 
 func (x *Pauses_Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[42]
+	mi := &file_livekitpb_rtc_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3251,7 +3461,7 @@ func (x *Pauses_Pause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pauses_Pause.ProtoReflect.Descriptor instead.
 func (*Pauses_Pause) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{30, 0}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{31, 0}
 }
 
 func (x *Pauses_Pause) GetParticipantSid() string {
@@ -3285,7 +3495,7 @@ type Demand_Layer struct {
 
 func (x *Demand_Layer) Reset() {
 	*x = Demand_Layer{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[43]
+	mi := &file_livekitpb_rtc_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3297,7 +3507,7 @@ func (x *Demand_Layer) String() string {
 func (*Demand_Layer) ProtoMessage() {}
 
 func (x *Demand_Layer) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[43]
+	mi := &file_livekitpb_rtc_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3310,7 +3520,7 @@ func (x *Demand_Layer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand_Layer.ProtoReflect.Descriptor instead.
 func (*Demand_Layer) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{31, 0}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{32, 0}
 }
 
 func (x *Demand_Layer) GetQuality() VideoQuality {
@@ -3337,7 +3547,7 @@ type Demand_OfCodec struct {
 
 func (x *Demand_OfCodec) Reset() {
 	*x = Demand_OfCodec{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[44]
+	mi := &file_livekitpb_rtc_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3349,7 +3559,7 @@ func (x *Demand_OfCodec) String() string {
 func (*Demand_OfCodec) ProtoMessage() {}
 
 func (x *Demand_OfCodec) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[44]
+	mi := &file_livekitpb_rtc_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3362,7 +3572,7 @@ func (x *Demand_OfCodec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand_OfCodec.ProtoReflect.Descriptor instead.
 func (*Demand_OfCodec) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{31, 1}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{32, 1}
 }
 
 func (x *Demand_OfCodec) GetCodec() string {
@@ -3386,7 +3596,7 @@ const file_livekitpb_rtc_proto_rawDesc = "" +
 	"\x13livekitpb/rtc.proto\x12\x0flantern.livekit\x1a\x15livekitpb/model.proto\"7\n" +
 	"\vPackedHello\x12\x12\n" +
 	"\x04gzip\x18\x01 \x01(\bR\x04gzip\x12\x14\n" +
-	"\x05hello\x18\x02 \x01(\fR\x05hello\"\xaa\x05\n" +
+	"\x05hello\x18\x02 \x01(\fR\x05hello\"\xf3\x06\n" +
 	"\x05Hello\x125\n" +
 	"\x06client\x18\x01 \x01(\v2\x1d.lantern.livekit.Hello.ClientR\x06client\x12;\n" +
 	"\bsettings\x18\x02 \x01(\v2\x1f.lantern.livekit.Hello.SettingsR\bsettings\x12\x1a\n" +
@@ -3399,10 +3609,19 @@ const file_livekitpb_rtc_proto_rawDesc = "" +
 	"\x06resume\x18\a \x01(\bR\x06resume\x12'\n" +
 	"\x0fparticipant_sid\x18\t \x01(\tR\x0eparticipantSid\x12)\n" +
 	"\x04sync\x18\n" +
-	" \x01(\v2\x15.lantern.livekit.SyncR\x04sync\x1a\x83\x01\n" +
+	" \x01(\v2\x15.lantern.livekit.SyncR\x04sync\x1a\xcc\x02\n" +
 	"\x06Client\x12\x10\n" +
-	"\x03sdk\x18\x01 \x01(\x05R\x03sdk\x12\x1a\n" +
-	"\bprotocol\x18\x03 \x01(\x05R\bprotocol\x12'\n" +
+	"\x03sdk\x18\x01 \x01(\x05R\x03sdk\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1a\n" +
+	"\bprotocol\x18\x03 \x01(\x05R\bprotocol\x12\x0e\n" +
+	"\x02os\x18\x04 \x01(\tR\x02os\x12\x1d\n" +
+	"\n" +
+	"os_version\x18\x05 \x01(\tR\tosVersion\x12!\n" +
+	"\fdevice_model\x18\x06 \x01(\tR\vdeviceModel\x12\x18\n" +
+	"\abrowser\x18\a \x01(\tR\abrowser\x12'\n" +
+	"\x0fbrowser_version\x18\b \x01(\tR\x0ebrowserVersion\x12\x18\n" +
+	"\anetwork\x18\n" +
+	" \x01(\tR\anetwork\x12'\n" +
 	"\x0fclient_protocol\x18\f \x01(\x05R\x0eclientProtocol\x12\"\n" +
 	"\fcapabilities\x18\r \x03(\x05R\fcapabilities\x1a1\n" +
 	"\bSettings\x12%\n" +
@@ -3430,7 +3649,7 @@ const file_livekitpb_rtc_proto_rawDesc = "" +
 	"\n" +
 	"store_blob\x18\x16 \x01(\v2\x19.lantern.livekit.NumberedH\x00R\tstoreBlob\x126\n" +
 	"\bget_blob\x18\x17 \x01(\v2\x19.lantern.livekit.NumberedH\x00R\agetBlobB\x06\n" +
-	"\x04kind\"\x8d\t\n" +
+	"\x04kind\"\xc3\t\n" +
 	"\bToClient\x121\n" +
 	"\x06joined\x18\x01 \x01(\v2\x17.lantern.livekit.JoinedH\x00R\x06joined\x126\n" +
 	"\x06answer\x18\x02 \x01(\v2\x1c.lantern.livekit.DescriptionH\x00R\x06answer\x124\n" +
@@ -3445,7 +3664,8 @@ const file_livekitpb_rtc_proto_rawDesc = "" +
 	"\x04room\x18\v \x01(\v2\x1c.lantern.livekit.RoomChangedH\x00R\x04room\x12:\n" +
 	"\tqualities\x18\f \x01(\v2\x1a.lantern.livekit.QualitiesH\x00R\tqualities\x121\n" +
 	"\x06pauses\x18\r \x01(\v2\x17.lantern.livekit.PausesH\x00R\x06pauses\x121\n" +
-	"\x06demand\x18\x0e \x01(\v2\x17.lantern.livekit.DemandH\x00R\x06demand\x12\x16\n" +
+	"\x06demand\x18\x0e \x01(\v2\x17.lantern.livekit.DemandH\x00R\x06demand\x124\n" +
+	"\aallowed\x18\x0f \x01(\v2\x18.lantern.livekit.AllowedH\x00R\aallowed\x12\x16\n" +
 	"\x05token\x18\x10 \x01(\tH\x00R\x05token\x12<\n" +
 	"\vtrack_ended\x18\x11 \x01(\v2\x19.lantern.livekit.TrackRefH\x00R\n" +
 	"trackEnded\x12\x1b\n" +
@@ -3546,9 +3766,21 @@ const file_livekitpb_rtc_proto_rawDesc = "" +
 	"\bdisabled\x18\x03 \x01(\bR\bdisabled\x127\n" +
 	"\aquality\x18\x04 \x01(\x0e2\x1d.lantern.livekit.VideoQualityR\aquality\x12\x14\n" +
 	"\x05width\x18\x05 \x01(\rR\x05width\x12\x16\n" +
-	"\x06height\x18\x06 \x01(\rR\x06height\"(\n" +
+	"\x06height\x18\x06 \x01(\rR\x06height\"\xf2\x01\n" +
 	"\bAudience\x12\x1c\n" +
-	"\teverybody\x18\x01 \x01(\bR\teverybody\"\xc9\x01\n" +
+	"\teverybody\x18\x01 \x01(\bR\teverybody\x12:\n" +
+	"\aviewers\x18\x02 \x03(\v2 .lantern.livekit.Audience.ViewerR\aviewers\x1a\x8b\x01\n" +
+	"\x06Viewer\x12'\n" +
+	"\x0fparticipant_sid\x18\x01 \x01(\tR\x0eparticipantSid\x12\x1d\n" +
+	"\n" +
+	"all_tracks\x18\x02 \x01(\bR\tallTracks\x12\x1d\n" +
+	"\n" +
+	"track_sids\x18\x03 \x03(\tR\ttrackSids\x12\x1a\n" +
+	"\bidentity\x18\x04 \x01(\tR\bidentity\"i\n" +
+	"\aAllowed\x12'\n" +
+	"\x0fparticipant_sid\x18\x01 \x01(\tR\x0eparticipantSid\x12\x1b\n" +
+	"\ttrack_sid\x18\x02 \x01(\tR\btrackSid\x12\x18\n" +
+	"\aallowed\x18\x03 \x01(\bR\aallowed\"\xc9\x01\n" +
 	"\x04Sync\x128\n" +
 	"\tsubscribe\x18\x02 \x01(\v2\x1a.lantern.livekit.SubscribeR\tsubscribe\x12#\n" +
 	"\rdisabled_sids\x18\x06 \x03(\tR\fdisabledSids\x12:\n" +
@@ -3659,7 +3891,7 @@ func file_livekitpb_rtc_proto_rawDescGZIP() []byte {
 }
 
 var file_livekitpb_rtc_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_livekitpb_rtc_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_livekitpb_rtc_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_livekitpb_rtc_proto_goTypes = []any{
 	(SubscribeFailed_Why)(0),  // 0: lantern.livekit.SubscribeFailed.Why
 	(Leave_Next)(0),           // 1: lantern.livekit.Leave.Next
@@ -3683,123 +3915,127 @@ var file_livekitpb_rtc_proto_goTypes = []any{
 	(*SubscribeFailed)(nil),   // 19: lantern.livekit.SubscribeFailed
 	(*TrackSettings)(nil),     // 20: lantern.livekit.TrackSettings
 	(*Audience)(nil),          // 21: lantern.livekit.Audience
-	(*Sync)(nil),              // 22: lantern.livekit.Sync
-	(*Simulate)(nil),          // 23: lantern.livekit.Simulate
-	(*Leave)(nil),             // 24: lantern.livekit.Leave
-	(*UpdateSelf)(nil),        // 25: lantern.livekit.UpdateSelf
-	(*Numbered)(nil),          // 26: lantern.livekit.Numbered
-	(*Outcome)(nil),           // 27: lantern.livekit.Outcome
-	(*Ping)(nil),              // 28: lantern.livekit.Ping
-	(*Pong)(nil),              // 29: lantern.livekit.Pong
-	(*Participants)(nil),      // 30: lantern.livekit.Participants
-	(*RoomChanged)(nil),       // 31: lantern.livekit.RoomChanged
-	(*Speakers)(nil),          // 32: lantern.livekit.Speakers
-	(*Qualities)(nil),         // 33: lantern.livekit.Qualities
-	(*Pauses)(nil),            // 34: lantern.livekit.Pauses
-	(*Demand)(nil),            // 35: lantern.livekit.Demand
-	(*Hello_Client)(nil),      // 36: lantern.livekit.Hello.Client
-	(*Hello_Settings)(nil),    // 37: lantern.livekit.Hello.Settings
-	nil,                       // 38: lantern.livekit.Hello.AttributesEntry
-	nil,                       // 39: lantern.livekit.Description.TrackSidsByMidEntry
-	(*AddTrack_Encoding)(nil), // 40: lantern.livekit.AddTrack.Encoding
-	(*Subscribe_Group)(nil),   // 41: lantern.livekit.Subscribe.Group
-	(*Sync_Received)(nil),     // 42: lantern.livekit.Sync.Received
-	nil,                       // 43: lantern.livekit.UpdateSelf.AttributesEntry
-	(*Speakers_Speaker)(nil),  // 44: lantern.livekit.Speakers.Speaker
-	(*Qualities_Quality)(nil), // 45: lantern.livekit.Qualities.Quality
-	(*Pauses_Pause)(nil),      // 46: lantern.livekit.Pauses.Pause
-	(*Demand_Layer)(nil),      // 47: lantern.livekit.Demand.Layer
-	(*Demand_OfCodec)(nil),    // 48: lantern.livekit.Demand.OfCodec
-	(*Room)(nil),              // 49: lantern.livekit.Room
-	(*ParticipantInfo)(nil),   // 50: lantern.livekit.ParticipantInfo
-	(*Codec)(nil),             // 51: lantern.livekit.Codec
-	(TrackType)(0),            // 52: lantern.livekit.TrackType
-	(TrackSource)(0),          // 53: lantern.livekit.TrackSource
-	(*VideoLayer)(nil),        // 54: lantern.livekit.VideoLayer
-	(*TrackInfo)(nil),         // 55: lantern.livekit.TrackInfo
-	(VideoQuality)(0),         // 56: lantern.livekit.VideoQuality
-	(DisconnectReason)(0),     // 57: lantern.livekit.DisconnectReason
+	(*Allowed)(nil),           // 22: lantern.livekit.Allowed
+	(*Sync)(nil),              // 23: lantern.livekit.Sync
+	(*Simulate)(nil),          // 24: lantern.livekit.Simulate
+	(*Leave)(nil),             // 25: lantern.livekit.Leave
+	(*UpdateSelf)(nil),        // 26: lantern.livekit.UpdateSelf
+	(*Numbered)(nil),          // 27: lantern.livekit.Numbered
+	(*Outcome)(nil),           // 28: lantern.livekit.Outcome
+	(*Ping)(nil),              // 29: lantern.livekit.Ping
+	(*Pong)(nil),              // 30: lantern.livekit.Pong
+	(*Participants)(nil),      // 31: lantern.livekit.Participants
+	(*RoomChanged)(nil),       // 32: lantern.livekit.RoomChanged
+	(*Speakers)(nil),          // 33: lantern.livekit.Speakers
+	(*Qualities)(nil),         // 34: lantern.livekit.Qualities
+	(*Pauses)(nil),            // 35: lantern.livekit.Pauses
+	(*Demand)(nil),            // 36: lantern.livekit.Demand
+	(*Hello_Client)(nil),      // 37: lantern.livekit.Hello.Client
+	(*Hello_Settings)(nil),    // 38: lantern.livekit.Hello.Settings
+	nil,                       // 39: lantern.livekit.Hello.AttributesEntry
+	nil,                       // 40: lantern.livekit.Description.TrackSidsByMidEntry
+	(*AddTrack_Encoding)(nil), // 41: lantern.livekit.AddTrack.Encoding
+	(*Subscribe_Group)(nil),   // 42: lantern.livekit.Subscribe.Group
+	(*Audience_Viewer)(nil),   // 43: lantern.livekit.Audience.Viewer
+	(*Sync_Received)(nil),     // 44: lantern.livekit.Sync.Received
+	nil,                       // 45: lantern.livekit.UpdateSelf.AttributesEntry
+	(*Speakers_Speaker)(nil),  // 46: lantern.livekit.Speakers.Speaker
+	(*Qualities_Quality)(nil), // 47: lantern.livekit.Qualities.Quality
+	(*Pauses_Pause)(nil),      // 48: lantern.livekit.Pauses.Pause
+	(*Demand_Layer)(nil),      // 49: lantern.livekit.Demand.Layer
+	(*Demand_OfCodec)(nil),    // 50: lantern.livekit.Demand.OfCodec
+	(*Room)(nil),              // 51: lantern.livekit.Room
+	(*ParticipantInfo)(nil),   // 52: lantern.livekit.ParticipantInfo
+	(*Codec)(nil),             // 53: lantern.livekit.Codec
+	(TrackType)(0),            // 54: lantern.livekit.TrackType
+	(TrackSource)(0),          // 55: lantern.livekit.TrackSource
+	(*VideoLayer)(nil),        // 56: lantern.livekit.VideoLayer
+	(*TrackInfo)(nil),         // 57: lantern.livekit.TrackInfo
+	(VideoQuality)(0),         // 58: lantern.livekit.VideoQuality
+	(DisconnectReason)(0),     // 59: lantern.livekit.DisconnectReason
 }
 var file_livekitpb_rtc_proto_depIdxs = []int32{
-	36, // 0: lantern.livekit.Hello.client:type_name -> lantern.livekit.Hello.Client
-	37, // 1: lantern.livekit.Hello.settings:type_name -> lantern.livekit.Hello.Settings
-	38, // 2: lantern.livekit.Hello.attributes:type_name -> lantern.livekit.Hello.AttributesEntry
+	37, // 0: lantern.livekit.Hello.client:type_name -> lantern.livekit.Hello.Client
+	38, // 1: lantern.livekit.Hello.settings:type_name -> lantern.livekit.Hello.Settings
+	39, // 2: lantern.livekit.Hello.attributes:type_name -> lantern.livekit.Hello.AttributesEntry
 	14, // 3: lantern.livekit.Hello.tracks:type_name -> lantern.livekit.AddTrack
 	12, // 4: lantern.livekit.Hello.offer:type_name -> lantern.livekit.Description
-	22, // 5: lantern.livekit.Hello.sync:type_name -> lantern.livekit.Sync
+	23, // 5: lantern.livekit.Hello.sync:type_name -> lantern.livekit.Sync
 	12, // 6: lantern.livekit.FromClient.offer:type_name -> lantern.livekit.Description
 	12, // 7: lantern.livekit.FromClient.answer:type_name -> lantern.livekit.Description
 	14, // 8: lantern.livekit.FromClient.add_track:type_name -> lantern.livekit.AddTrack
 	17, // 9: lantern.livekit.FromClient.mute:type_name -> lantern.livekit.Mute
 	18, // 10: lantern.livekit.FromClient.subscribe:type_name -> lantern.livekit.Subscribe
 	20, // 11: lantern.livekit.FromClient.track_settings:type_name -> lantern.livekit.TrackSettings
-	24, // 12: lantern.livekit.FromClient.leave:type_name -> lantern.livekit.Leave
+	25, // 12: lantern.livekit.FromClient.leave:type_name -> lantern.livekit.Leave
 	21, // 13: lantern.livekit.FromClient.audience:type_name -> lantern.livekit.Audience
-	22, // 14: lantern.livekit.FromClient.sync:type_name -> lantern.livekit.Sync
-	23, // 15: lantern.livekit.FromClient.simulate:type_name -> lantern.livekit.Simulate
-	25, // 16: lantern.livekit.FromClient.update_self:type_name -> lantern.livekit.UpdateSelf
-	28, // 17: lantern.livekit.FromClient.ping:type_name -> lantern.livekit.Ping
-	26, // 18: lantern.livekit.FromClient.store_blob:type_name -> lantern.livekit.Numbered
-	26, // 19: lantern.livekit.FromClient.get_blob:type_name -> lantern.livekit.Numbered
+	23, // 14: lantern.livekit.FromClient.sync:type_name -> lantern.livekit.Sync
+	24, // 15: lantern.livekit.FromClient.simulate:type_name -> lantern.livekit.Simulate
+	26, // 16: lantern.livekit.FromClient.update_self:type_name -> lantern.livekit.UpdateSelf
+	29, // 17: lantern.livekit.FromClient.ping:type_name -> lantern.livekit.Ping
+	27, // 18: lantern.livekit.FromClient.store_blob:type_name -> lantern.livekit.Numbered
+	27, // 19: lantern.livekit.FromClient.get_blob:type_name -> lantern.livekit.Numbered
 	8,  // 20: lantern.livekit.ToClient.joined:type_name -> lantern.livekit.Joined
 	12, // 21: lantern.livekit.ToClient.answer:type_name -> lantern.livekit.Description
 	12, // 22: lantern.livekit.ToClient.offer:type_name -> lantern.livekit.Description
-	30, // 23: lantern.livekit.ToClient.participants:type_name -> lantern.livekit.Participants
+	31, // 23: lantern.livekit.ToClient.participants:type_name -> lantern.livekit.Participants
 	15, // 24: lantern.livekit.ToClient.track_added:type_name -> lantern.livekit.TrackAdded
-	24, // 25: lantern.livekit.ToClient.leave:type_name -> lantern.livekit.Leave
+	25, // 25: lantern.livekit.ToClient.leave:type_name -> lantern.livekit.Leave
 	17, // 26: lantern.livekit.ToClient.mute:type_name -> lantern.livekit.Mute
-	32, // 27: lantern.livekit.ToClient.speakers:type_name -> lantern.livekit.Speakers
-	31, // 28: lantern.livekit.ToClient.room:type_name -> lantern.livekit.RoomChanged
-	33, // 29: lantern.livekit.ToClient.qualities:type_name -> lantern.livekit.Qualities
-	34, // 30: lantern.livekit.ToClient.pauses:type_name -> lantern.livekit.Pauses
-	35, // 31: lantern.livekit.ToClient.demand:type_name -> lantern.livekit.Demand
-	16, // 32: lantern.livekit.ToClient.track_ended:type_name -> lantern.livekit.TrackRef
-	9,  // 33: lantern.livekit.ToClient.resumed:type_name -> lantern.livekit.Resumed
-	29, // 34: lantern.livekit.ToClient.pong:type_name -> lantern.livekit.Pong
-	19, // 35: lantern.livekit.ToClient.subscribe_failed:type_name -> lantern.livekit.SubscribeFailed
-	27, // 36: lantern.livekit.ToClient.outcome:type_name -> lantern.livekit.Outcome
-	16, // 37: lantern.livekit.ToClient.track_watched:type_name -> lantern.livekit.TrackRef
-	13, // 38: lantern.livekit.ToClient.sections_wanted:type_name -> lantern.livekit.SectionsWanted
-	49, // 39: lantern.livekit.Joined.room:type_name -> lantern.livekit.Room
-	50, // 40: lantern.livekit.Joined.self:type_name -> lantern.livekit.ParticipantInfo
-	50, // 41: lantern.livekit.Joined.others:type_name -> lantern.livekit.ParticipantInfo
-	11, // 42: lantern.livekit.Joined.ice_servers:type_name -> lantern.livekit.IceServer
-	10, // 43: lantern.livekit.Joined.server:type_name -> lantern.livekit.Server
-	51, // 44: lantern.livekit.Joined.publish_codecs:type_name -> lantern.livekit.Codec
-	11, // 45: lantern.livekit.Resumed.ice_servers:type_name -> lantern.livekit.IceServer
-	10, // 46: lantern.livekit.Resumed.server:type_name -> lantern.livekit.Server
-	39, // 47: lantern.livekit.Description.track_sids_by_mid:type_name -> lantern.livekit.Description.TrackSidsByMidEntry
-	52, // 48: lantern.livekit.AddTrack.type:type_name -> lantern.livekit.TrackType
-	53, // 49: lantern.livekit.AddTrack.source:type_name -> lantern.livekit.TrackSource
-	54, // 50: lantern.livekit.AddTrack.layers:type_name -> lantern.livekit.VideoLayer
-	40, // 51: lantern.livekit.AddTrack.encodings:type_name -> lantern.livekit.AddTrack.Encoding
-	55, // 52: lantern.livekit.TrackAdded.track:type_name -> lantern.livekit.TrackInfo
-	41, // 53: lantern.livekit.Subscribe.groups:type_name -> lantern.livekit.Subscribe.Group
-	0,  // 54: lantern.livekit.SubscribeFailed.why:type_name -> lantern.livekit.SubscribeFailed.Why
-	56, // 55: lantern.livekit.TrackSettings.quality:type_name -> lantern.livekit.VideoQuality
-	18, // 56: lantern.livekit.Sync.subscribe:type_name -> lantern.livekit.Subscribe
-	42, // 57: lantern.livekit.Sync.received:type_name -> lantern.livekit.Sync.Received
-	57, // 58: lantern.livekit.Leave.reason:type_name -> lantern.livekit.DisconnectReason
-	1,  // 59: lantern.livekit.Leave.next:type_name -> lantern.livekit.Leave.Next
-	43, // 60: lantern.livekit.UpdateSelf.attributes:type_name -> lantern.livekit.UpdateSelf.AttributesEntry
-	2,  // 61: lantern.livekit.Outcome.code:type_name -> lantern.livekit.Outcome.Code
-	14, // 62: lantern.livekit.Outcome.add_track:type_name -> lantern.livekit.AddTrack
-	50, // 63: lantern.livekit.Participants.changed:type_name -> lantern.livekit.ParticipantInfo
-	49, // 64: lantern.livekit.RoomChanged.room:type_name -> lantern.livekit.Room
-	44, // 65: lantern.livekit.Speakers.changed:type_name -> lantern.livekit.Speakers.Speaker
-	45, // 66: lantern.livekit.Qualities.changed:type_name -> lantern.livekit.Qualities.Quality
-	46, // 67: lantern.livekit.Pauses.changed:type_name -> lantern.livekit.Pauses.Pause
-	47, // 68: lantern.livekit.Demand.layers:type_name -> lantern.livekit.Demand.Layer
-	48, // 69: lantern.livekit.Demand.codecs:type_name -> lantern.livekit.Demand.OfCodec
-	54, // 70: lantern.livekit.AddTrack.Encoding.layers:type_name -> lantern.livekit.VideoLayer
-	3,  // 71: lantern.livekit.Qualities.Quality.level:type_name -> lantern.livekit.Qualities.Level
-	56, // 72: lantern.livekit.Demand.Layer.quality:type_name -> lantern.livekit.VideoQuality
-	47, // 73: lantern.livekit.Demand.OfCodec.layers:type_name -> lantern.livekit.Demand.Layer
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	33, // 27: lantern.livekit.ToClient.speakers:type_name -> lantern.livekit.Speakers
+	32, // 28: lantern.livekit.ToClient.room:type_name -> lantern.livekit.RoomChanged
+	34, // 29: lantern.livekit.ToClient.qualities:type_name -> lantern.livekit.Qualities
+	35, // 30: lantern.livekit.ToClient.pauses:type_name -> lantern.livekit.Pauses
+	36, // 31: lantern.livekit.ToClient.demand:type_name -> lantern.livekit.Demand
+	22, // 32: lantern.livekit.ToClient.allowed:type_name -> lantern.livekit.Allowed
+	16, // 33: lantern.livekit.ToClient.track_ended:type_name -> lantern.livekit.TrackRef
+	9,  // 34: lantern.livekit.ToClient.resumed:type_name -> lantern.livekit.Resumed
+	30, // 35: lantern.livekit.ToClient.pong:type_name -> lantern.livekit.Pong
+	19, // 36: lantern.livekit.ToClient.subscribe_failed:type_name -> lantern.livekit.SubscribeFailed
+	28, // 37: lantern.livekit.ToClient.outcome:type_name -> lantern.livekit.Outcome
+	16, // 38: lantern.livekit.ToClient.track_watched:type_name -> lantern.livekit.TrackRef
+	13, // 39: lantern.livekit.ToClient.sections_wanted:type_name -> lantern.livekit.SectionsWanted
+	51, // 40: lantern.livekit.Joined.room:type_name -> lantern.livekit.Room
+	52, // 41: lantern.livekit.Joined.self:type_name -> lantern.livekit.ParticipantInfo
+	52, // 42: lantern.livekit.Joined.others:type_name -> lantern.livekit.ParticipantInfo
+	11, // 43: lantern.livekit.Joined.ice_servers:type_name -> lantern.livekit.IceServer
+	10, // 44: lantern.livekit.Joined.server:type_name -> lantern.livekit.Server
+	53, // 45: lantern.livekit.Joined.publish_codecs:type_name -> lantern.livekit.Codec
+	11, // 46: lantern.livekit.Resumed.ice_servers:type_name -> lantern.livekit.IceServer
+	10, // 47: lantern.livekit.Resumed.server:type_name -> lantern.livekit.Server
+	40, // 48: lantern.livekit.Description.track_sids_by_mid:type_name -> lantern.livekit.Description.TrackSidsByMidEntry
+	54, // 49: lantern.livekit.AddTrack.type:type_name -> lantern.livekit.TrackType
+	55, // 50: lantern.livekit.AddTrack.source:type_name -> lantern.livekit.TrackSource
+	56, // 51: lantern.livekit.AddTrack.layers:type_name -> lantern.livekit.VideoLayer
+	41, // 52: lantern.livekit.AddTrack.encodings:type_name -> lantern.livekit.AddTrack.Encoding
+	57, // 53: lantern.livekit.TrackAdded.track:type_name -> lantern.livekit.TrackInfo
+	42, // 54: lantern.livekit.Subscribe.groups:type_name -> lantern.livekit.Subscribe.Group
+	0,  // 55: lantern.livekit.SubscribeFailed.why:type_name -> lantern.livekit.SubscribeFailed.Why
+	58, // 56: lantern.livekit.TrackSettings.quality:type_name -> lantern.livekit.VideoQuality
+	43, // 57: lantern.livekit.Audience.viewers:type_name -> lantern.livekit.Audience.Viewer
+	18, // 58: lantern.livekit.Sync.subscribe:type_name -> lantern.livekit.Subscribe
+	44, // 59: lantern.livekit.Sync.received:type_name -> lantern.livekit.Sync.Received
+	59, // 60: lantern.livekit.Leave.reason:type_name -> lantern.livekit.DisconnectReason
+	1,  // 61: lantern.livekit.Leave.next:type_name -> lantern.livekit.Leave.Next
+	45, // 62: lantern.livekit.UpdateSelf.attributes:type_name -> lantern.livekit.UpdateSelf.AttributesEntry
+	2,  // 63: lantern.livekit.Outcome.code:type_name -> lantern.livekit.Outcome.Code
+	14, // 64: lantern.livekit.Outcome.add_track:type_name -> lantern.livekit.AddTrack
+	52, // 65: lantern.livekit.Participants.changed:type_name -> lantern.livekit.ParticipantInfo
+	51, // 66: lantern.livekit.RoomChanged.room:type_name -> lantern.livekit.Room
+	46, // 67: lantern.livekit.Speakers.changed:type_name -> lantern.livekit.Speakers.Speaker
+	47, // 68: lantern.livekit.Qualities.changed:type_name -> lantern.livekit.Qualities.Quality
+	48, // 69: lantern.livekit.Pauses.changed:type_name -> lantern.livekit.Pauses.Pause
+	49, // 70: lantern.livekit.Demand.layers:type_name -> lantern.livekit.Demand.Layer
+	50, // 71: lantern.livekit.Demand.codecs:type_name -> lantern.livekit.Demand.OfCodec
+	56, // 72: lantern.livekit.AddTrack.Encoding.layers:type_name -> lantern.livekit.VideoLayer
+	3,  // 73: lantern.livekit.Qualities.Quality.level:type_name -> lantern.livekit.Qualities.Level
+	58, // 74: lantern.livekit.Demand.Layer.quality:type_name -> lantern.livekit.VideoQuality
+	49, // 75: lantern.livekit.Demand.OfCodec.layers:type_name -> lantern.livekit.Demand.Layer
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_livekitpb_rtc_proto_init() }
@@ -3839,6 +4075,7 @@ func file_livekitpb_rtc_proto_init() {
 		(*ToClient_Qualities)(nil),
 		(*ToClient_Pauses)(nil),
 		(*ToClient_Demand)(nil),
+		(*ToClient_Allowed)(nil),
 		(*ToClient_Token)(nil),
 		(*ToClient_TrackEnded)(nil),
 		(*ToClient_OldPong)(nil),
@@ -3849,7 +4086,7 @@ func file_livekitpb_rtc_proto_init() {
 		(*ToClient_TrackWatched)(nil),
 		(*ToClient_SectionsWanted)(nil),
 	}
-	file_livekitpb_rtc_proto_msgTypes[23].OneofWrappers = []any{
+	file_livekitpb_rtc_proto_msgTypes[24].OneofWrappers = []any{
 		(*Outcome_AddTrack)(nil),
 		(*Outcome_PublishDataTrack)(nil),
 	}
@@ -3859,7 +4096,7 @@ func file_livekitpb_rtc_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_livekitpb_rtc_proto_rawDesc), len(file_livekitpb_rtc_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -582,6 +582,82 @@ func (x *TrackChange) GetMuted() bool {
 	return false
 }
 
+type SubscriptionChange struct {
+	state             protoimpl.MessageState      `protogen:"open.v1"`
+	Room              string                      `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
+	Identity          string                      `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	TrackSids         []string                    `protobuf:"bytes,3,rep,name=track_sids,json=trackSids,proto3" json:"track_sids,omitempty"`
+	Subscribe         bool                        `protobuf:"varint,4,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
+	ParticipantTracks []*SubscriptionChange_Group `protobuf:"bytes,5,rep,name=participant_tracks,json=participantTracks,proto3" json:"participant_tracks,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *SubscriptionChange) Reset() {
+	*x = SubscriptionChange{}
+	mi := &file_livekitpb_service_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubscriptionChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubscriptionChange) ProtoMessage() {}
+
+func (x *SubscriptionChange) ProtoReflect() protoreflect.Message {
+	mi := &file_livekitpb_service_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubscriptionChange.ProtoReflect.Descriptor instead.
+func (*SubscriptionChange) Descriptor() ([]byte, []int) {
+	return file_livekitpb_service_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SubscriptionChange) GetRoom() string {
+	if x != nil {
+		return x.Room
+	}
+	return ""
+}
+
+func (x *SubscriptionChange) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *SubscriptionChange) GetTrackSids() []string {
+	if x != nil {
+		return x.TrackSids
+	}
+	return nil
+}
+
+func (x *SubscriptionChange) GetSubscribe() bool {
+	if x != nil {
+		return x.Subscribe
+	}
+	return false
+}
+
+func (x *SubscriptionChange) GetParticipantTracks() []*SubscriptionChange_Group {
+	if x != nil {
+		return x.ParticipantTracks
+	}
+	return nil
+}
+
 type ChangedTrack struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Track         *TrackInfo             `protobuf:"bytes,1,opt,name=track,proto3" json:"track,omitempty"`
@@ -591,7 +667,7 @@ type ChangedTrack struct {
 
 func (x *ChangedTrack) Reset() {
 	*x = ChangedTrack{}
-	mi := &file_livekitpb_service_proto_msgTypes[9]
+	mi := &file_livekitpb_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +679,7 @@ func (x *ChangedTrack) String() string {
 func (*ChangedTrack) ProtoMessage() {}
 
 func (x *ChangedTrack) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_service_proto_msgTypes[9]
+	mi := &file_livekitpb_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +692,7 @@ func (x *ChangedTrack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangedTrack.ProtoReflect.Descriptor instead.
 func (*ChangedTrack) Descriptor() ([]byte, []int) {
-	return file_livekitpb_service_proto_rawDescGZIP(), []int{9}
+	return file_livekitpb_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChangedTrack) GetTrack() *TrackInfo {
@@ -639,7 +715,7 @@ type DataToSend struct {
 
 func (x *DataToSend) Reset() {
 	*x = DataToSend{}
-	mi := &file_livekitpb_service_proto_msgTypes[10]
+	mi := &file_livekitpb_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +727,7 @@ func (x *DataToSend) String() string {
 func (*DataToSend) ProtoMessage() {}
 
 func (x *DataToSend) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_service_proto_msgTypes[10]
+	mi := &file_livekitpb_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +740,7 @@ func (x *DataToSend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataToSend.ProtoReflect.Descriptor instead.
 func (*DataToSend) Descriptor() ([]byte, []int) {
-	return file_livekitpb_service_proto_rawDescGZIP(), []int{10}
+	return file_livekitpb_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DataToSend) GetRoom() string {
@@ -718,7 +794,7 @@ type Hook struct {
 
 func (x *Hook) Reset() {
 	*x = Hook{}
-	mi := &file_livekitpb_service_proto_msgTypes[11]
+	mi := &file_livekitpb_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +806,7 @@ func (x *Hook) String() string {
 func (*Hook) ProtoMessage() {}
 
 func (x *Hook) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_service_proto_msgTypes[11]
+	mi := &file_livekitpb_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +819,7 @@ func (x *Hook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hook.ProtoReflect.Descriptor instead.
 func (*Hook) Descriptor() ([]byte, []int) {
-	return file_livekitpb_service_proto_rawDescGZIP(), []int{11}
+	return file_livekitpb_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Hook) GetEvent() string {
@@ -804,7 +880,7 @@ type NewRoom_Unsupported struct {
 
 func (x *NewRoom_Unsupported) Reset() {
 	*x = NewRoom_Unsupported{}
-	mi := &file_livekitpb_service_proto_msgTypes[12]
+	mi := &file_livekitpb_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +892,7 @@ func (x *NewRoom_Unsupported) String() string {
 func (*NewRoom_Unsupported) ProtoMessage() {}
 
 func (x *NewRoom_Unsupported) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_service_proto_msgTypes[12]
+	mi := &file_livekitpb_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,6 +906,50 @@ func (x *NewRoom_Unsupported) ProtoReflect() protoreflect.Message {
 // Deprecated: Use NewRoom_Unsupported.ProtoReflect.Descriptor instead.
 func (*NewRoom_Unsupported) Descriptor() ([]byte, []int) {
 	return file_livekitpb_service_proto_rawDescGZIP(), []int{0, 0}
+}
+
+type SubscriptionChange_Group struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TrackSids     []string               `protobuf:"bytes,2,rep,name=track_sids,json=trackSids,proto3" json:"track_sids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubscriptionChange_Group) Reset() {
+	*x = SubscriptionChange_Group{}
+	mi := &file_livekitpb_service_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubscriptionChange_Group) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubscriptionChange_Group) ProtoMessage() {}
+
+func (x *SubscriptionChange_Group) ProtoReflect() protoreflect.Message {
+	mi := &file_livekitpb_service_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubscriptionChange_Group.ProtoReflect.Descriptor instead.
+func (*SubscriptionChange_Group) Descriptor() ([]byte, []int) {
+	return file_livekitpb_service_proto_rawDescGZIP(), []int{9, 0}
+}
+
+func (x *SubscriptionChange_Group) GetTrackSids() []string {
+	if x != nil {
+		return x.TrackSids
+	}
+	return nil
 }
 
 var File_livekitpb_service_proto protoreflect.FileDescriptor
@@ -884,7 +1004,17 @@ const file_livekitpb_service_proto_rawDesc = "" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x1a\n" +
 	"\bidentity\x18\x02 \x01(\tR\bidentity\x12\x1b\n" +
 	"\ttrack_sid\x18\x03 \x01(\tR\btrackSid\x12\x14\n" +
-	"\x05muted\x18\x04 \x01(\bR\x05muted\"@\n" +
+	"\x05muted\x18\x04 \x01(\bR\x05muted\"\x83\x02\n" +
+	"\x12SubscriptionChange\x12\x12\n" +
+	"\x04room\x18\x01 \x01(\tR\x04room\x12\x1a\n" +
+	"\bidentity\x18\x02 \x01(\tR\bidentity\x12\x1d\n" +
+	"\n" +
+	"track_sids\x18\x03 \x03(\tR\ttrackSids\x12\x1c\n" +
+	"\tsubscribe\x18\x04 \x01(\bR\tsubscribe\x12X\n" +
+	"\x12participant_tracks\x18\x05 \x03(\v2).lantern.livekit.SubscriptionChange.GroupR\x11participantTracks\x1a&\n" +
+	"\x05Group\x12\x1d\n" +
+	"\n" +
+	"track_sids\x18\x02 \x03(\tR\ttrackSids\"@\n" +
 	"\fChangedTrack\x120\n" +
 	"\x05track\x18\x01 \x01(\v2\x1a.lantern.livekit.TrackInfoR\x05track\"\xbb\x01\n" +
 	"\n" +
@@ -917,45 +1047,48 @@ func file_livekitpb_service_proto_rawDescGZIP() []byte {
 	return file_livekitpb_service_proto_rawDescData
 }
 
-var file_livekitpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_livekitpb_service_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_livekitpb_service_proto_goTypes = []any{
-	(*NewRoom)(nil),               // 0: lantern.livekit.NewRoom
-	(*RoomNames)(nil),             // 1: lantern.livekit.RoomNames
-	(*RoomList)(nil),              // 2: lantern.livekit.RoomList
-	(*AboutRoom)(nil),             // 3: lantern.livekit.AboutRoom
-	(*ParticipantList)(nil),       // 4: lantern.livekit.ParticipantList
-	(*AboutParticipant)(nil),      // 5: lantern.livekit.AboutParticipant
-	(*ParticipantMove)(nil),       // 6: lantern.livekit.ParticipantMove
-	(*ParticipantChange)(nil),     // 7: lantern.livekit.ParticipantChange
-	(*TrackChange)(nil),           // 8: lantern.livekit.TrackChange
-	(*ChangedTrack)(nil),          // 9: lantern.livekit.ChangedTrack
-	(*DataToSend)(nil),            // 10: lantern.livekit.DataToSend
-	(*Hook)(nil),                  // 11: lantern.livekit.Hook
-	(*NewRoom_Unsupported)(nil),   // 12: lantern.livekit.NewRoom.Unsupported
-	nil,                           // 13: lantern.livekit.ParticipantChange.AttributesEntry
-	(*Room)(nil),                  // 14: lantern.livekit.Room
-	(*ParticipantInfo)(nil),       // 15: lantern.livekit.ParticipantInfo
-	(*ParticipantPermission)(nil), // 16: lantern.livekit.ParticipantPermission
-	(*TrackInfo)(nil),             // 17: lantern.livekit.TrackInfo
-	(*adminpb.Notice)(nil),        // 18: lantern.admin.Notice
+	(*NewRoom)(nil),                  // 0: lantern.livekit.NewRoom
+	(*RoomNames)(nil),                // 1: lantern.livekit.RoomNames
+	(*RoomList)(nil),                 // 2: lantern.livekit.RoomList
+	(*AboutRoom)(nil),                // 3: lantern.livekit.AboutRoom
+	(*ParticipantList)(nil),          // 4: lantern.livekit.ParticipantList
+	(*AboutParticipant)(nil),         // 5: lantern.livekit.AboutParticipant
+	(*ParticipantMove)(nil),          // 6: lantern.livekit.ParticipantMove
+	(*ParticipantChange)(nil),        // 7: lantern.livekit.ParticipantChange
+	(*TrackChange)(nil),              // 8: lantern.livekit.TrackChange
+	(*SubscriptionChange)(nil),       // 9: lantern.livekit.SubscriptionChange
+	(*ChangedTrack)(nil),             // 10: lantern.livekit.ChangedTrack
+	(*DataToSend)(nil),               // 11: lantern.livekit.DataToSend
+	(*Hook)(nil),                     // 12: lantern.livekit.Hook
+	(*NewRoom_Unsupported)(nil),      // 13: lantern.livekit.NewRoom.Unsupported
+	nil,                              // 14: lantern.livekit.ParticipantChange.AttributesEntry
+	(*SubscriptionChange_Group)(nil), // 15: lantern.livekit.SubscriptionChange.Group
+	(*Room)(nil),                     // 16: lantern.livekit.Room
+	(*ParticipantInfo)(nil),          // 17: lantern.livekit.ParticipantInfo
+	(*ParticipantPermission)(nil),    // 18: lantern.livekit.ParticipantPermission
+	(*TrackInfo)(nil),                // 19: lantern.livekit.TrackInfo
+	(*adminpb.Notice)(nil),           // 20: lantern.admin.Notice
 }
 var file_livekitpb_service_proto_depIdxs = []int32{
-	12, // 0: lantern.livekit.NewRoom.egress:type_name -> lantern.livekit.NewRoom.Unsupported
-	12, // 1: lantern.livekit.NewRoom.agents:type_name -> lantern.livekit.NewRoom.Unsupported
-	14, // 2: lantern.livekit.RoomList.rooms:type_name -> lantern.livekit.Room
-	15, // 3: lantern.livekit.ParticipantList.participants:type_name -> lantern.livekit.ParticipantInfo
-	16, // 4: lantern.livekit.ParticipantChange.permission:type_name -> lantern.livekit.ParticipantPermission
-	13, // 5: lantern.livekit.ParticipantChange.attributes:type_name -> lantern.livekit.ParticipantChange.AttributesEntry
-	17, // 6: lantern.livekit.ChangedTrack.track:type_name -> lantern.livekit.TrackInfo
-	14, // 7: lantern.livekit.Hook.room:type_name -> lantern.livekit.Room
-	15, // 8: lantern.livekit.Hook.participant:type_name -> lantern.livekit.ParticipantInfo
-	17, // 9: lantern.livekit.Hook.track:type_name -> lantern.livekit.TrackInfo
-	18, // 10: lantern.livekit.Hook.lantern:type_name -> lantern.admin.Notice
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	13, // 0: lantern.livekit.NewRoom.egress:type_name -> lantern.livekit.NewRoom.Unsupported
+	13, // 1: lantern.livekit.NewRoom.agents:type_name -> lantern.livekit.NewRoom.Unsupported
+	16, // 2: lantern.livekit.RoomList.rooms:type_name -> lantern.livekit.Room
+	17, // 3: lantern.livekit.ParticipantList.participants:type_name -> lantern.livekit.ParticipantInfo
+	18, // 4: lantern.livekit.ParticipantChange.permission:type_name -> lantern.livekit.ParticipantPermission
+	14, // 5: lantern.livekit.ParticipantChange.attributes:type_name -> lantern.livekit.ParticipantChange.AttributesEntry
+	15, // 6: lantern.livekit.SubscriptionChange.participant_tracks:type_name -> lantern.livekit.SubscriptionChange.Group
+	19, // 7: lantern.livekit.ChangedTrack.track:type_name -> lantern.livekit.TrackInfo
+	16, // 8: lantern.livekit.Hook.room:type_name -> lantern.livekit.Room
+	17, // 9: lantern.livekit.Hook.participant:type_name -> lantern.livekit.ParticipantInfo
+	19, // 10: lantern.livekit.Hook.track:type_name -> lantern.livekit.TrackInfo
+	20, // 11: lantern.livekit.Hook.lantern:type_name -> lantern.admin.Notice
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_livekitpb_service_proto_init() }
@@ -964,14 +1097,14 @@ func file_livekitpb_service_proto_init() {
 		return
 	}
 	file_livekitpb_model_proto_init()
-	file_livekitpb_service_proto_msgTypes[10].OneofWrappers = []any{}
+	file_livekitpb_service_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_livekitpb_service_proto_rawDesc), len(file_livekitpb_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

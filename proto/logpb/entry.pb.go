@@ -1082,6 +1082,7 @@ type Tally struct {
 	PoorMs              uint64            `protobuf:"varint,11,opt,name=poor_ms,json=poorMs,proto3" json:"poor_ms,omitempty"`
 	AwayMs              uint64            `protobuf:"varint,12,opt,name=away_ms,json=awayMs,proto3" json:"away_ms,omitempty"`
 	Paths               []string          `protobuf:"bytes,13,rep,name=paths,proto3" json:"paths,omitempty"`
+	Device              string            `protobuf:"bytes,600,opt,name=device,proto3" json:"device,omitempty"`
 	LongestHandoffGapMs uint32            `protobuf:"varint,14,opt,name=longest_handoff_gap_ms,json=longestHandoffGapMs,proto3" json:"longest_handoff_gap_ms,omitempty"`
 	Freezes             *signalpb.Freezes `protobuf:"bytes,15,opt,name=freezes,proto3" json:"freezes,omitempty"`
 	// The number of the last FreezeReport that is counted.
@@ -1213,6 +1214,13 @@ func (x *Tally) GetPaths() []string {
 		return x.Paths
 	}
 	return nil
+}
+
+func (x *Tally) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
 }
 
 func (x *Tally) GetLongestHandoffGapMs() uint32 {
@@ -5015,7 +5023,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x19\n" +
 	"\bmoved_us\x18\x02 \x01(\x03R\amovedUs\"7\n" +
 	"\aTallies\x12,\n" +
-	"\atallies\x18\x01 \x03(\v2\x12.lantern.log.TallyR\atallies\"\xaf\x05\n" +
+	"\atallies\x18\x01 \x03(\v2\x12.lantern.log.TallyR\atallies\"\xc8\x05\n" +
 	"\x05Tally\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x1f\n" +
 	"\vmeasured_ms\x18\x02 \x01(\x04R\n" +
@@ -5033,7 +5041,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	" \x01(\x04R\x06fairMs\x12\x17\n" +
 	"\apoor_ms\x18\v \x01(\x04R\x06poorMs\x12\x17\n" +
 	"\aaway_ms\x18\f \x01(\x04R\x06awayMs\x12\x14\n" +
-	"\x05paths\x18\r \x03(\tR\x05paths\x123\n" +
+	"\x05paths\x18\r \x03(\tR\x05paths\x12\x17\n" +
+	"\x06device\x18\xd8\x04 \x01(\tR\x06device\x123\n" +
 	"\x16longest_handoff_gap_ms\x18\x0e \x01(\rR\x13longestHandoffGapMs\x121\n" +
 	"\afreezes\x18\x0f \x01(\v2\x17.lantern.signal.FreezesR\afreezes\x12\x1f\n" +
 	"\vlast_report\x18\x10 \x01(\rR\n" +

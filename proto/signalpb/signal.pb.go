@@ -1972,6 +1972,8 @@ type Report struct {
 	// Stands for a PLI on each of these, for a browser that does not let its page send one.
 	// The worker follows it at most twice a second, however many PLIs went before.
 	KeyframeSsrcs []uint32 `protobuf:"varint,20,rep,packed,name=keyframe_ssrcs,json=keyframeSsrcs,proto3" json:"keyframe_ssrcs,omitempty"`
+	// The client's SDK, system and hardware, for its summary. At most 120 bytes.
+	Device        string `protobuf:"bytes,600,opt,name=device,proto3" json:"device,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2060,6 +2062,13 @@ func (x *Report) GetKeyframeSsrcs() []uint32 {
 		return x.KeyframeSsrcs
 	}
 	return nil
+}
+
+func (x *Report) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
 }
 
 // Checks is how a client's ICE checks of its present route fare. It holds until
@@ -2175,7 +2184,9 @@ type Talkers struct {
 	Complete bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
 	// The track of the loudest talker, or in a silence of the last one. It is 0 until
 	// this owner has heard somebody talk, and the client then keeps the one that it has.
-	Loudest       uint32 `protobuf:"varint,3,opt,name=loudest,proto3" json:"loudest,omitempty"`
+	Loudest uint32 `protobuf:"varint,3,opt,name=loudest,proto3" json:"loudest,omitempty"`
+	// Those of the tracks, in -dBov. Only the gateway of a client with Transport.gateway_dtls hears of a change in these alone.
+	Levels        []uint32 `protobuf:"varint,600,rep,packed,name=levels,proto3" json:"levels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2229,6 +2240,13 @@ func (x *Talkers) GetLoudest() uint32 {
 		return x.Loudest
 	}
 	return 0
+}
+
+func (x *Talkers) GetLevels() []uint32 {
+	if x != nil {
+		return x.Levels
+	}
+	return nil
 }
 
 // Demand tells a publisher which layers of a track to send. A track starts
@@ -2893,7 +2911,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x06checks\x18\x02 \x01(\v2\x16.lantern.signal.ChecksR\x06checks\"1\n" +
 	"\x05Reach\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04lost\x18\x02 \x01(\bR\x04lost\"\x95\x02\n" +
+	"\x04lost\x18\x02 \x01(\bR\x04lost\"\xae\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06gap_ms\x18\x02 \x01(\rR\x05gapMs\x12\x12\n" +
@@ -2902,18 +2920,20 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x05probe\x18( \x01(\bR\x05probe\x127\n" +
 	"\afreezes\x18\x9a\x03 \x03(\v2\x1c.lantern.signal.FreezeReportR\afreezes\x12$\n" +
 	"\rwants_summary\x18\x9b\x03 \x01(\bR\fwantsSummary\x12%\n" +
-	"\x0ekeyframe_ssrcs\x18\x14 \x03(\rR\rkeyframeSsrcs\"L\n" +
+	"\x0ekeyframe_ssrcs\x18\x14 \x03(\rR\rkeyframeSsrcs\x12\x17\n" +
+	"\x06device\x18\xd8\x04 \x01(\tR\x06device\"L\n" +
 	"\x06Checks\x12\"\n" +
 	"\rround_trip_ms\x18\x01 \x01(\rR\vroundTripMs\x12\x1e\n" +
 	"\n" +
 	"unanswered\x18\x02 \x01(\bR\n" +
 	"unanswered\"#\n" +
 	"\aGoodbye\x12\x18\n" +
-	"\acounter\x18\x01 \x01(\x04R\acounter\"W\n" +
+	"\acounter\x18\x01 \x01(\x04R\acounter\"p\n" +
 	"\aTalkers\x12\x16\n" +
 	"\x06tracks\x18\x01 \x03(\rR\x06tracks\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x18\n" +
-	"\aloudest\x18\x03 \x01(\rR\aloudest\"6\n" +
+	"\aloudest\x18\x03 \x01(\rR\aloudest\x12\x17\n" +
+	"\x06levels\x18\xd8\x04 \x03(\rR\x06levels\"6\n" +
 	"\x06Demand\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\rR\x05track\x12\x16\n" +
 	"\x06layers\x18\x02 \x01(\rR\x06layers\" \n" +

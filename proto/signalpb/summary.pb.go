@@ -37,6 +37,8 @@ type Summary struct {
 	Vanished bool `protobuf:"varint,6,opt,name=vanished,proto3" json:"vanished,omitempty"`
 	// The client's own words for its paths, such as "relay/tls": the first four, in order.
 	Paths []string `protobuf:"bytes,7,rep,name=paths,proto3" json:"paths,omitempty"`
+	// The client's own words for its SDK, system and hardware. Only LiveKit's clients give any.
+	Device string `protobuf:"bytes,600,opt,name=device,proto3" json:"device,omitempty"`
 	// Its media has come through one of the cluster's relays.
 	Relayed bool `protobuf:"varint,8,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	// How often the client gave its media connection up, and made another.
@@ -141,6 +143,13 @@ func (x *Summary) GetPaths() []string {
 		return x.Paths
 	}
 	return nil
+}
+
+func (x *Summary) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
 }
 
 func (x *Summary) GetRelayed() bool {
@@ -632,7 +641,7 @@ var File_signalpb_summary_proto protoreflect.FileDescriptor
 
 const file_signalpb_summary_proto_rawDesc = "" +
 	"\n" +
-	"\x16signalpb/summary.proto\x12\x0elantern.signal\x1a\x1fgoogle/protobuf/timestamp.proto\"\x89\a\n" +
+	"\x16signalpb/summary.proto\x12\x0elantern.signal\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa2\a\n" +
 	"\aSummary\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x1a\n" +
 	"\bidentity\x18\x02 \x01(\tR\bidentity\x122\n" +
@@ -640,7 +649,8 @@ const file_signalpb_summary_proto_rawDesc = "" +
 	"\aseconds\x18\x04 \x01(\rR\aseconds\x12-\n" +
 	"\x12unmeasured_seconds\x18\x05 \x01(\rR\x11unmeasuredSeconds\x12\x1a\n" +
 	"\bvanished\x18\x06 \x01(\bR\bvanished\x12\x14\n" +
-	"\x05paths\x18\a \x03(\tR\x05paths\x12\x18\n" +
+	"\x05paths\x18\a \x03(\tR\x05paths\x12\x17\n" +
+	"\x06device\x18\xd8\x04 \x01(\tR\x06device\x12\x18\n" +
 	"\arelayed\x18\b \x01(\bR\arelayed\x12\x1e\n" +
 	"\n" +
 	"reconnects\x18\x14 \x01(\rR\n" +

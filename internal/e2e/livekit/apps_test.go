@@ -92,7 +92,9 @@ func TestTheServerSDKSignsTokensManagesARoomAndVerifiesWebhooks(t *testing.T) {
 	a.gets(fmt.Sprintf(`mutePublishedTrack "studio", "ada", %q, true`, her.Tracks[1].Sid), `"muted":true`)
 	bob.sees(from, 1, "muted ada audio")
 	a.gets(fmt.Sprintf(`mutePublishedTrack "studio", "ada", %q, false`, her.Tracks[1].Sid), "failed failed_precondition")
-	a.gets(`updateSubscriptions "studio", "ada", [], false`, "failed unimplemented", "UpdateSubscriptions")
+	bob.sees(from, 1, "picture ada")
+	a.gets(fmt.Sprintf(`updateSubscriptions "studio", "bob", [%q], false`, her.Tracks[0].Sid))
+	bob.loses("picture ada")
 	a.gets(`listEgress`, "failed unimplemented", "/recordings")
 	a.gets(`forge`, "failed unauthenticated")
 

@@ -125,9 +125,17 @@ func TestAViewerChoosesWhatSheIsSent(t *testing.T) {
 			t.Errorf("a client that prefers %s has published %v", preferred, tracks[len(tracks)-1])
 		}
 	}
-	// What cannot be kept from some people is not sent at all.
-	bob.sees(bob.do("restrict"), 2, "unpublished")
+	// The host would hear him among the talkers too, with no subscription.
+	bob.do("restrict", "ada")
+	s.host.loses("sound bob")
+	s.host.loses("picture bob")
+	ada.receives("bob")
+	bob.do("restrict", "host")
 	ada.loses("sound bob")
+	ada.loses("picture bob")
+	s.host.sees(time.Now(), settled, "sound bob")
+	bob.do("restrict", "ada")
+	ada.receives("bob")
 }
 
 func TestTheRoomsRulesHold(t *testing.T) {

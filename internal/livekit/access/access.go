@@ -29,10 +29,13 @@ type Claims struct {
 	Metadata   string            `json:"metadata,omitempty"`
 	Attributes map[string]string `json:"attributes,omitempty"`
 	Video      Grants            `json:"video,omitzero"`
-	// RoomConfig has those settings for a new room that must not be ignored.
+	// RoomConfig has the settings for a room that the join starts.
 	RoomConfig struct {
-		MaxParticipants uint32 `json:"maxParticipants,omitempty"`
-		Agents          []any  `json:"agents,omitempty"`
+		MaxParticipants  uint32 `json:"maxParticipants,omitempty"`
+		EmptyTimeout     uint32 `json:"emptyTimeout,omitempty"`
+		DepartureTimeout uint32 `json:"departureTimeout,omitempty"`
+		Metadata         string `json:"metadata,omitempty"`
+		Agents           []any  `json:"agents,omitempty"`
 	} `json:"roomConfig,omitzero"`
 	// RoomPrefix is that of the token's key. A token that a gateway renews under its own key keeps it.
 	RoomPrefix string `json:"lantern_room_prefix,omitempty"`
@@ -42,7 +45,10 @@ type Claims struct {
 	Stay Stay `json:"lantern_stay,omitzero"`
 	// Call goes with it. It is sealed, and lets any gateway take the call over.
 	Call []byte `json:"lantern_call,omitempty"`
-	// Pass takes its place for a client that has been moved.
+	// Restricted says that she keeps her tracks from some people, so that her next stay does so from its start. Viewers names the others, unless that is long.
+	Restricted bool   `json:"lantern_restricted,omitempty"`
+	Viewers    []byte `json:"lantern_viewers,omitempty"`
+	// Pass takes the place of Stay for a client that has been moved.
 	Pass []byte `json:"lantern_pass,omitempty"`
 }
 

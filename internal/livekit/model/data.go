@@ -14,7 +14,7 @@ const packetTopic = prefix + "packet"
 // Message returns a packet as a room's message. An app's own bytes keep their topic, so that clients of either protocol can read them.
 func Message(packet *livekitpb.DataPacket) (topic string, data []byte) {
 	user := packet.GetUser()
-	if keepsTopic := user.GetTopic() != packetTopic && room.CheckWebhookTopic(user.GetTopic()) == nil; user != nil && keepsTopic {
+	if keepsTopic := user.GetTopic() != packetTopic && user.GetTopic() != OrderTopic && room.CheckWebhookTopic(user.GetTopic()) == nil; user != nil && keepsTopic {
 		return user.GetTopic(), user.GetPayload()
 	}
 	bare := &livekitpb.DataPacket{User: user}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"github.com/lanternwork/lantern/internal/livekit/model"
+	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -97,6 +98,24 @@ func (c *call) updateParticipant(wish *livekitpb.ParticipantChange) (proto.Messa
 		return nil, err
 	}
 	return c.getParticipant(&livekitpb.AboutParticipant{Room: wish.Room, Identity: wish.Identity})
+}
+
+// updateSubscriptions returns once the order has committed. Her gateway carries it out.
+func (c *call) updateSubscriptions(wish *livekitpb.SubscriptionChange) (proto.Message, error) {
+	m, p, err := c.find(wish.Room, wish.Identity)
+	if err != nil {
+		return nil, err
+	}
+	if p.Attributes[model.ClientKey] == "" {
+		return nil, refuse("failed_precondition", "this participant is not on one of LiveKit's clients, and chooses her own subscriptions")
+	}
+	order := &livekitpb.Subscribe{Sids: wish.TrackSids, Subscribe: wish.Subscribe}
+	for _, group := range wish.ParticipantTracks {
+		order.Sids = append(order.Sids, group.TrackSids...)
+	}
+	data, _ := proto.Marshal(order) // What was decoded encodes.
+	message := &adminpb.SendMessage{Topic: model.OrderTopic, Payload: &adminpb.SendMessage_Data{Data: data}, To: &p.Identity}
+	return new(emptypb.Empty), m.change(http.MethodPost, message, "messages")
 }
 
 func (c *call) mute(wish *livekitpb.TrackChange) (proto.Message, error) {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/lanternwork/lantern/internal/gateway/admin"
+	"github.com/lanternwork/lantern/internal/livekit/access"
 	"github.com/lanternwork/lantern/internal/livekit/model"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/livekitpb"
@@ -29,6 +30,28 @@ func (c *call) createRoom(wish *livekitpb.NewRoom) (proto.Message, error) {
 	if err := needs(c.claims.Video.RoomCreate, "roomCreate"); err != nil {
 		return nil, err
 	}
+	return c.makeRoom(wish)
+}
+
+// Prepare starts a meeting with the settings of a token that may join it, unless the token has none or the meeting is running.
+func (cfg Config) Prepare(r *http.Request, claims access.Claims) error {
+	settings := claims.RoomConfig
+	wish := &livekitpb.NewRoom{
+		MaxParticipants: settings.MaxParticipants, EmptyTimeout: settings.EmptyTimeout, DepartureTimeout: settings.DepartureTimeout, Metadata: settings.Metadata,
+	}
+	if proto.Size(wish) == 0 {
+		return nil
+	}
+	c := &call{Config: cfg, request: r, claims: claims}
+	wish.Name = claims.Video.Room
+	_, err := c.read(wish.Name)
+	if notFound(err) {
+		_, err = c.makeRoom(wish)
+	}
+	return err
+}
+
+func (c *call) makeRoom(wish *livekitpb.NewRoom) (proto.Message, error) {
 	if wish.Egress != nil || len(wish.Agents) > 0 || wish.RoomPreset != "" {
 		return nil, refuse("unimplemented", "lantern does not implement a room's egress, agents or preset")
 	}

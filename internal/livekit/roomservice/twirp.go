@@ -37,17 +37,18 @@ type Config struct {
 type method func(c *call, decode func(proto.Message) error) (proto.Message, error)
 
 var methods = map[string]method{
-	"CreateRoom":         taking((*call).createRoom),
-	"ListRooms":          taking((*call).listRooms),
-	"DeleteRoom":         taking((*call).deleteRoom),
-	"UpdateRoomMetadata": taking((*call).setMetadata),
-	"ListParticipants":   taking((*call).listParticipants),
-	"GetParticipant":     taking((*call).getParticipant),
-	"RemoveParticipant":  taking((*call).removeParticipant),
-	"MoveParticipant":    taking((*call).moveParticipant),
-	"UpdateParticipant":  taking((*call).updateParticipant),
-	"MutePublishedTrack": taking((*call).mute),
-	"SendData":           taking((*call).sendData),
+	"CreateRoom":          taking((*call).createRoom),
+	"ListRooms":           taking((*call).listRooms),
+	"DeleteRoom":          taking((*call).deleteRoom),
+	"UpdateRoomMetadata":  taking((*call).setMetadata),
+	"ListParticipants":    taking((*call).listParticipants),
+	"GetParticipant":      taking((*call).getParticipant),
+	"RemoveParticipant":   taking((*call).removeParticipant),
+	"MoveParticipant":     taking((*call).moveParticipant),
+	"UpdateParticipant":   taking((*call).updateParticipant),
+	"MutePublishedTrack":  taking((*call).mute),
+	"UpdateSubscriptions": taking((*call).updateSubscriptions),
+	"SendData":            taking((*call).sendData),
 }
 
 func taking[Body any](handle func(*call, *Body) (proto.Message, error)) method {

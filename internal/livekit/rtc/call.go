@@ -81,6 +81,7 @@ func newCall(server *Server, h *hello, main, receiver *delegate.Delegate, has *s
 	c.messages.from = c.connections()
 	c.profile = &profile{stay: s, changes: s.newQueue(main)}
 	c.publications = &publications{stay: s, changes: c.up.changes}
+	c.publications.inheritAudience()
 	c.subscriptions = newSubscriptions(s, receiver)
 	c.news = newNews(s, c.publications, has.GetRoster().GetPosition())
 	c.deliveries = &deliveries{stay: s, to: c.down, news: c.news, floor: has.GetRoster().GetPosition()}
@@ -133,6 +134,9 @@ func (c *call) finish() {
 	level := slog.LevelDebug
 	if c.ending.next == livekitpb.Leave_NEXT_REJOIN || c.ending.reason == livekitpb.DisconnectReason_JOIN_FAILURE {
 		level = slog.LevelInfo
+	}
+	if c.ending.next == livekitpb.Leave_NEXT_REJOIN && c.ending.reason != livekitpb.DisconnectReason_MIGRATION {
+		rejoins.Inc()
 	}
 	slog.Log(c.ctx, level, "call ended", "protocol", "livekit", "room", c.meeting.Name, "identity", c.self.GetIdentity(), "why", c.ending.why)
 	if !c.ending.moved {
@@ -229,6 +233,7 @@ func (c *call) welcome(sock *socket) {
 		PublishCodecs: model.Codecs(), SubscriberPrimary: c.hello.twoConnections, FastPublish: true,
 	}}})
 	c.news.renewToken()
+	c.reportDevice()
 	for _, add := range c.hello.GetTracks() {
 		c.publications.announce(add)
 	}
@@ -244,6 +249,9 @@ func (c *call) welcome(sock *socket) {
 func (c *call) resume(sock *socket, h *hello) {
 	c.socket.close()
 	c.socket = sock
+	if client := c.hello.GetClient(); client != nil {
+		client.Network = h.GetClient().GetNetwork()
+	}
 	c.messages.resumed, c.mute = time.Now(), 0
 	if c.hello.settles() {
 		c.settled = time.Now().Add(settleTime)
@@ -257,6 +265,8 @@ func (c *call) resume(sock *socket, h *hello) {
 	c.publications.repeat()
 	c.news.repeat()
 	c.negotiator.repeat()
+	c.subscriptions.barred = nil
+	c.reportDevice()
 	if sync := h.GetSync(); sync != nil {
 		c.sync(sync)
 	}
@@ -264,6 +274,12 @@ func (c *call) resume(sock *socket, h *hello) {
 		conn.silence = 0
 		conn.session.ExpectRestart()
 	}
+}
+
+// reportDevice gives the stay's summary what the client has said of itself.
+func (c *call) reportDevice() {
+	report := &signalpb.Report{Device: c.hello.device(), Path: c.hello.GetClient().GetNetwork()}
+	c.session.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Report{Report: report}})
 }
 
 func (c *call) sync(m *livekitpb.Sync) {
@@ -308,9 +324,9 @@ func (c *call) fromClient(m *livekitpb.FromClient) {
 	case *livekitpb.FromClient_Mute:
 		c.publications.mute(kind.Mute)
 	case *livekitpb.FromClient_Audience:
-		c.publications.restrict(!kind.Audience.GetEverybody())
+		c.publications.restrict(kind.Audience)
 	case *livekitpb.FromClient_Subscribe:
-		c.subscriptions.choose(kind.Subscribe)
+		c.subscriptions.overrule(kind.Subscribe)
 	case *livekitpb.FromClient_TrackSettings:
 		c.subscriptions.adjust(kind.TrackSettings)
 	case *livekitpb.FromClient_Sync:
@@ -424,6 +440,8 @@ func (c *call) take(conn *connection, m *signalpb.ServerMessage) {
 func (c *call) takeMessage(event *signalpb.Event) {
 	if event.GetActor() == c.self.GetId() {
 		c.messages.noteCommitted(event.GetMessage())
+	} else if order := model.OrderIn(event, c.self.GetId()); order != nil {
+		c.subscriptions.order(order)
 	} else {
 		c.news.flush() // The client must know the sender.
 		c.deliveries.add(event, c.deliveries.sender(event.GetActor()), false)
@@ -442,12 +460,14 @@ func (c *call) fromRoom(m *signalpb.ServerMessage) {
 			c.news.apply(event)
 			c.subscriptions.changed = true
 		}
+	case *signalpb.ServerMessage_Attached: // The last owner may not have logged it.
+		c.reportDevice()
 	case *signalpb.ServerMessage_Handover:
 		c.handOver(kind.Handover)
 	case *signalpb.ServerMessage_Lossy:
 		c.deliveries.addLossy(kind.Lossy)
 	case *signalpb.ServerMessage_Talkers:
-		c.news.setTalkers(kind.Talkers.GetTracks())
+		c.news.setTalkers(kind.Talkers)
 		c.subscriptions.hear(kind.Talkers.GetTracks())
 	case *signalpb.ServerMessage_Qualities:
 		c.news.setQualities(kind.Qualities)

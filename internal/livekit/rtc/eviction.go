@@ -125,7 +125,9 @@ func (c *call) recap(stay uint32, feed []*signalpb.Event) {
 		}
 	}
 	for _, event := range feed {
-		if event.GetMessage() != nil && event.Actor != stay {
+		if order := model.OrderIn(event, stay); order != nil {
+			c.subscriptions.order(order)
+		} else if event.GetMessage() != nil && event.Actor != stay {
 			sender := senders[event.Actor]
 			c.deliveries.add(event, cmp.Or(sender, c.deliveries.sender(event.Actor)), sender != nil && c.roster.Participant(sender.Id) == nil)
 		}

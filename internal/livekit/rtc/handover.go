@@ -48,14 +48,15 @@ func (c *call) sealedSummary() []byte {
 func (c *call) describe(whole bool) *livekitpb.Call {
 	n := c.negotiator
 	state := &livekitpb.Call{
-		Committed: c.messages.outbox.decided, Serial: c.publications.serial, Restricted: c.publications.restricted,
-		Offers: n.offers, AutoSubscribe: c.hello.GetSettings().GetAutoSubscribe(),
+		Committed: c.messages.outbox.decided, Serial: c.publications.serial,
+		Offers: n.offers, AutoSubscribe: c.hello.GetSettings().GetAutoSubscribe(), Orders: c.subscriptions.orders,
 	}
 	for _, conn := range c.connections() {
 		state.Connections = append(state.Connections, conn.describe(whole))
 	}
 	state.Connections[0].Resume.Position = c.deliveries.before(c.deliveries.sent, c.deliveries.held)
 	if whole {
+		state.Restricted, state.Audience = c.publications.restricted, c.publications.audience
 		state.Committed, state.Connections[0].Resume.Position = c.messages.order.last, max(c.deliveries.before(c.deliveries.held), c.deliveries.had)
 	}
 	if n.last != nil {

@@ -6,8 +6,8 @@ import (
 	"compress/gzip"
 	"encoding/base64"
 	"encoding/json"
+	"fmt"
 	"io"
-	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -20,19 +20,35 @@ import (
 	"github.com/lanternwork/lantern/internal/bearer"
 	"github.com/lanternwork/lantern/internal/livekit/access"
 	"github.com/lanternwork/lantern/internal/livekit/model"
+	"github.com/lanternwork/lantern/internal/room/summary"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// goSDK is the number by which server-sdk-go names itself, and rustSDK that of the Rust SDK.
-const goSDK, rustSDK = 5, 8
+// sdks has the names of LiveKit's SDKs, by their numbers.
+var sdks = []string{"", "js", "swift", "android", "flutter", "go", "unity", "reactnative", "rust", "python", "cpp", "unityweb", "node", "unreal", "esp32", "dotnet"}
 
-// onRust has the SDKs that are built on the Rust one, by their names and numbers.
-var onRust = map[string]int32{"unity": 6, "rust": rustSDK, "python": 9, "cpp": 10, "node": 12, "unreal": 13, "dotnet": 15}
+const goSDK = 5
 
-// settles reports that the client joins again if it is asked to resume within settleTime of doing so.
+// sdk returns nothing for a number that is newer than this build.
+func (h *hello) sdk() string {
+	if number := uint(h.GetClient().GetSdk()); number < uint(len(sdks)) {
+		return sdks[number]
+	}
+	return ""
+}
+
+// settles reports that the client is built on the Rust SDK, which joins again if it is asked to resume within settleTime of doing so.
 func (h *hello) settles() bool {
-	return slices.Contains(slices.Collect(maps.Values(onRust)), h.GetClient().GetSdk())
+	return slices.Contains([]string{"unity", "rust", "python", "cpp", "node", "unreal", "dotnet"}, h.sdk())
+}
+
+// device describes the client for its summary.
+func (h *hello) device() string {
+	c := h.GetClient()
+	words := strings.Fields(fmt.Sprintln("livekit", h.sdk(), c.GetVersion(), c.GetBrowser(), c.GetBrowserVersion(), c.GetOs(), c.GetOsVersion(), c.GetDeviceModel()))
+	text := strings.Join(words, " ")
+	return strings.ToValidUTF8(text[:min(len(text), summary.MaxDevice)], "")
 }
 
 // hello is what a client says in its request for a WebSocket.
@@ -55,8 +71,8 @@ func (s *Server) readHello(r *http.Request) (*hello, error) {
 		return nil, refuse(signalpb.Error_CODE_UNAUTHENTICATED, "a token that joins needs an identity, a room and the grant roomJoin")
 	case model.IsReceiver(h.claims.Subject):
 		return nil, refuse(signalpb.Error_CODE_FORBIDDEN, "this identity is reserved")
-	case h.claims.RoomConfig.MaxParticipants != 0 || len(h.claims.RoomConfig.Agents) > 0:
-		return nil, refuse(signalpb.Error_CODE_INVALID, "unimplemented: a token's roomConfig can neither limit a room nor dispatch agents")
+	case len(h.claims.RoomConfig.Agents) > 0:
+		return nil, refuse(signalpb.Error_CODE_INVALID, "unimplemented: a token's roomConfig cannot dispatch agents")
 	}
 	if h.Hello, err = parseHello(query); err != nil {
 		return nil, refuse(signalpb.Error_CODE_INVALID, "the URL's parameters cannot be read: %v", err)
@@ -69,15 +85,15 @@ func parseHello(query url.Values) (*livekitpb.Hello, error) {
 		return unpackHello(query.Get("join_request"))
 	}
 	set := func(name string) bool { return query.Get(name) == "1" || query.Get(name) == "true" }
+	text := func(name string) string { return strings.ToValidUTF8(query.Get(name), "?") }
 	protocol, _ := strconv.ParseInt(query.Get("client_protocol"), 10, 32) // Older clients have none.
 	h := &livekitpb.Hello{
-		Client:   &livekitpb.Hello_Client{ClientProtocol: int32(protocol)},
+		Client: &livekitpb.Hello_Client{
+			ClientProtocol: int32(protocol), Sdk: int32(max(slices.Index(sdks, query.Get("sdk")), 0)), Version: text("version"), Network: text("network"),
+			Os: text("os"), OsVersion: text("os_version"), DeviceModel: text("device_model"), Browser: text("browser"), BrowserVersion: text("browser_version"),
+		},
 		Settings: &livekitpb.Hello_Settings{AutoSubscribe: !query.Has("auto_subscribe") || set("auto_subscribe")},
-		Resume:   set("reconnect"), ParticipantSid: strings.ToValidUTF8(query.Get("sid"), "?"),
-	}
-	h.Client.Sdk = onRust[query.Get("sdk")]
-	if query.Get("sdk") == "go" {
-		h.Client.Sdk = goSDK
+		Resume:   set("reconnect"), ParticipantSid: text("sid"),
 	}
 	attributes, err := decodeParameter(query.Get("attributes"))
 	if err == nil && len(attributes) > 0 {

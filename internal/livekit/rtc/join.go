@@ -42,6 +42,9 @@ func (s *Server) join(r *http.Request, h *hello) (*call, error) {
 	if err != nil {
 		return nil, refuse(signalpb.Error_CODE_INVALID, "%v", err)
 	}
+	if err := s.Prepare(r, h.claims); err != nil {
+		return nil, err
+	}
 	join := &signalpb.Join{Transport: newTransport(!h.twoConnections), Pass: h.claims.Pass}
 	join.Transport.FollowsMoves = true
 	if stay := h.claims.Stay; stay.Participant != 0 {
@@ -160,6 +163,7 @@ func (h *hello) renewed(self *livekitpb.ParticipantInfo, stay access.Stay, now t
 	c.Name, c.Metadata, c.Attributes, c.Stay, c.Call = self.GetName(), self.GetMetadata(), self.GetAttributes(), stay, nil
 	c.IssuedAt, c.ExpiresAt = jwt.NewNumericDate(h.issued()), jwt.NewNumericDate(now.Add(tokenLife))
 	c.Video.CanUpdateOwnMetadata = self.GetPermission().GetCanUpdateMetadata()
+	c.RoomConfig = access.Claims{}.RoomConfig
 	c.Video.RoomCreate, c.Video.RoomList, c.Video.RoomAdmin = false, false, false
 	return c
 }

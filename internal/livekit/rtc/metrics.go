@@ -12,4 +12,10 @@ var (
 	resumes = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: metricPrefix + "resumes_total", Help: "Resumes, by where the call was: here, handed over by another gateway, rebuilt without that one, or lost.",
 	}, []string{"call"})
+	resumedHere, handedOver = resumes.WithLabelValues("here"), resumes.WithLabelValues("handed_over")
+	rebuilt, resumesLost    = resumes.WithLabelValues("rebuilt"), resumes.WithLabelValues("lost")
+
+	rejoins = promauto.NewCounter(prometheus.CounterOpts{
+		Name: metricPrefix + "rejoins_total", Help: "Calls that this gateway has ended, other than for a move, by telling the client to join again.",
+	})
 )

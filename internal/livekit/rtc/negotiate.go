@@ -4,13 +4,18 @@ import (
 	"crypto/rand"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/lanternwork/lantern/internal/sdp"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 )
 
-// negotiationTicks is how long a client has for its part of a negotiation.
-const negotiationTicks = 15
+const (
+	// negotiationTicks is how long a client has for its part of a negotiation.
+	negotiationTicks = 15
+	// resumedPathWait is a long round trip.
+	resumedPathWait = 400 * time.Millisecond
+)
 
 // negotiator exchanges descriptions with the client. With one peer connection only the
 // client offers, when it is asked to. On a second one, only the server does.
@@ -150,13 +155,24 @@ func (n *negotiator) takeAnswer(m *livekitpb.Description) {
 }
 
 // repeat follows a resume. The client restarts ICE by itself where it offers, and elsewhere only if the server's credentials change.
-// A transport keeps those for as long as it can, so they change to a decoy's and back.
+// A transport keeps those for as long as it can. So if the path does not answer, they change to a decoy's and back.
 func (n *negotiator) repeat() {
 	n.awaited, n.subscriptions.changed = 0, true
-	if n.up != n.down {
-		present := n.down.present()
-		n.due, n.decoy, n.down.endpoint = true, n.down.keyed && present.Ufrag == n.down.endpoint.Ufrag, present
+	if n.up == n.down {
+		return
 	}
+	present, answers, sock := n.down.present(), n.down.channels.Answers(), n.socket
+	restarts := present.Ufrag != n.down.endpoint.Ufrag
+	n.due, n.down.endpoint = true, present
+	if restarts || !n.down.keyed {
+		return
+	}
+	n.down.channels.Probe()
+	n.after(resumedPathWait, func() {
+		if n.socket == sock && n.down.channels.Answers() == answers {
+			n.due, n.decoy = true, true
+		}
+	})
 }
 
 func (n *negotiator) tick() {

@@ -3,6 +3,7 @@ package rtc
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -19,8 +20,8 @@ const (
 	departureMemory = time.Minute
 	// departureDelay is how long the news of a departure may wait for the leaver's packets.
 	departureDelay = 10 * time.Second
-	// talkingLevel stands for the loudness of every talker, which a room does not announce.
-	talkingLevel = 0.5
+	// usualLevel stands for a talker's under an owner of the last release, which announces none.
+	usualLevel = 0.5
 )
 
 // ratings has LiveKit's level and score for each of a room's.
@@ -46,9 +47,10 @@ type news struct {
 	departures []departure
 	staleRoom  bool
 	// What the client has been told of participants, and of tracks.
-	talking, paused map[uint32]bool
-	qualities       map[uint32]signalpb.Quality_Level
-	renewed         time.Time
+	talking   map[uint32]float32
+	paused    map[uint32]bool
+	qualities map[uint32]signalpb.Quality_Level
+	renewed   time.Time
 	// summary returns the call, sealed, or nil if it cannot move.
 	summary func() []byte
 }
@@ -194,9 +196,9 @@ func (n *news) flush() {
 func (n *news) repeat() {
 	present := map[string]bool{}
 	talking, paused, qualities := n.talking, n.paused, n.qualities
-	n.talking, n.paused, n.qualities = map[uint32]bool{}, map[uint32]bool{}, nil
+	n.talking, n.paused, n.qualities = map[uint32]float32{}, map[uint32]bool{}, nil
 	for _, p := range n.roster.Participants {
-		present[p.Identity], n.stale[p.Id], n.talking[p.Id] = true, true, !talking[p.Id]
+		present[p.Identity], n.stale[p.Id], n.talking[p.Id] = true, true, -1
 	}
 	for _, t := range n.roster.Tracks {
 		n.paused[t.Id] = t.Codec != signalpb.Codec_CODEC_OPUS && !paused[t.Id]
@@ -240,32 +242,33 @@ func (n *news) sendToken(claims access.Claims) {
 	n.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Token{Token: signed}})
 }
 
-// differing returns the ids that are in only one of two sets.
-func differing(a, b map[uint32]bool) []uint32 {
+// differing returns the ids whose values differ.
+func differing[V comparable](a, b map[uint32]V) []uint32 {
 	ids := slices.AppendSeq(slices.Collect(maps.Keys(a)), maps.Keys(b))
 	slices.Sort(ids)
 	return slices.DeleteFunc(slices.Compact(ids), func(id uint32) bool { return a[id] == b[id] })
 }
 
-func (n *news) setTalkers(tracks []uint32) {
-	talking := map[uint32]bool{}
-	for _, id := range tracks {
+// setTalkers gives a participant the amplitude of her loudest track, from 0 to 1.
+func (n *news) setTalkers(m *signalpb.Talkers) {
+	talking := map[uint32]float32{}
+	for i, id := range m.GetTracks() {
+		level := float32(usualLevel)
+		if i < len(m.GetLevels()) {
+			level = float32(math.Pow(10, -float64(m.Levels[i])/20))
+		}
 		if t := n.roster.Track(id); t != nil {
-			talking[t.Participant] = true
+			talking[t.Participant] = max(talking[t.Participant], level)
 		}
 	}
 	n.flush()
 	n.tellTalking(talking)
 }
 
-func (n *news) tellTalking(talking map[uint32]bool) {
+func (n *news) tellTalking(talking map[uint32]float32) {
 	m := &livekitpb.Speakers{}
 	for _, id := range differing(n.talking, talking) {
-		speaker := &livekitpb.Speakers_Speaker{ParticipantSid: n.meeting.ParticipantSID(id), Active: talking[id]}
-		m.Changed = append(m.Changed, speaker)
-		if talking[id] {
-			speaker.Level = talkingLevel
-		}
+		m.Changed = append(m.Changed, &livekitpb.Speakers_Speaker{ParticipantSid: n.meeting.ParticipantSID(id), Active: talking[id] > 0, Level: talking[id]})
 	}
 	n.talking = talking
 	n.sendIfAny(m, &livekitpb.ToClient{Kind: &livekitpb.ToClient_Speakers{Speakers: m}})

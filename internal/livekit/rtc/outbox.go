@@ -9,8 +9,8 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// outboxSize lets a client reach its rate while a commit takes 300 ms.
-const outboxSize = 64
+// These let a client reach its rate while a commit takes 300 ms. What waits here is ahead of her next RPC.
+const outboxSize, outboxBytes = 64, 192 << 10
 
 // letter is a request for a packet.
 type letter struct {
@@ -46,7 +46,13 @@ type outbox struct {
 
 func (o *outbox) empty() bool { return len(o.letters) == 0 }
 
-func (o *outbox) full() bool { return len(o.letters) >= outboxSize }
+func (o *outbox) full() bool {
+	bytes := 0
+	for _, l := range o.letters {
+		bytes += len(l.message.Data)
+	}
+	return len(o.letters) >= outboxSize || bytes >= outboxBytes
+}
 
 func (o *outbox) ask() {
 	for ; !o.halted && o.asked < min(len(o.letters), outboxSize); o.asked++ {

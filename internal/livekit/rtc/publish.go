@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwork/lantern/internal/livekit/model"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/sdp"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -21,7 +22,6 @@ const (
 	// announcementTicks is how long a track waits for its section.
 	announcementTicks = 15
 	maxAnnouncement   = 2 * room.MaxTrackNotes
-	noAudiences       = "unimplemented: lantern cannot keep a track from some of a room's subscribers, so it takes none from a publisher who asks for that"
 )
 
 // publication is a track that the client sends. The client announces it, and then offers a section for it.
@@ -44,8 +44,9 @@ type publications struct {
 	changes *queue
 	all     []*publication
 	serial  uint32
-	// restricted says that the client wants only some people to receive its tracks.
+	// restricted says that the client wants only some people to receive its tracks. Audience names them, unless a crash has lost it.
 	restricted bool
+	audience   *livekitpb.Audience
 }
 
 func (ps *publications) find(matches func(*publication) bool) *publication {
@@ -82,7 +83,7 @@ func (ps *publications) announce(add *livekitpb.AddTrack) {
 		refusal.Message = "unimplemented: a track has one codec in lantern"
 	case proto.Size(add) > maxAnnouncement:
 		refusal.Code, refusal.Message = livekitpb.Outcome_CODE_LIMIT, "the track's description is too long"
-	case ps.restricted:
+	case ps.restricted && ps.version() < version.Viewers:
 		refusal.Message = noAudiences
 	case !room.MayPublish(ps.self.GetGrants(), track.Source) && (!track.Muted || !ps.self.GetGrants().GetPublish()):
 		refusal.Code, refusal.Message = livekitpb.Outcome_CODE_FORBIDDEN, "this participant may not publish from a "+enum.Word(track.Source)
@@ -211,6 +212,7 @@ func (ps *publications) publish(fresh []*publication) {
 			if p.ended || p.track.Id != 0 {
 				return nil
 			}
+			p.track.Viewers = ps.viewersOf(p)
 			return &signalpb.Change{Kind: &signalpb.Change_Publish{Publish: proto.CloneOf(p.track)}}
 		}, func(_ *signalpb.Event, why *signalpb.Error) {
 			if why != nil {
@@ -239,15 +241,6 @@ func (ps *publications) stopTrack(p *publication, why string) {
 		ps.unpublish(p)
 		ps.tellOutcome(&livekitpb.Outcome{Code: livekitpb.Outcome_CODE_UNSUPPORTED, Message: why, Repeats: &livekitpb.Outcome_AddTrack{AddTrack: p.add}})
 		ps.tell(p)
-	}
-}
-
-func (ps *publications) restrict(restricted bool) {
-	ps.restricted, ps.unsaved = restricted, true
-	if restricted {
-		for _, p := range ps.all {
-			ps.stopTrack(p, noAudiences)
-		}
 	}
 }
 

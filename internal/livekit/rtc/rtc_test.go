@@ -158,10 +158,13 @@ func (b *bench) commit() (changes []*signalpb.Change) {
 		b.requests, changes = b.requests[1:], append(changes, r.Change)
 		event := &signalpb.Event{Actor: 3, Counter: r.Counter}
 		if track := proto.CloneOf(r.Change.GetPublish()); track != nil {
-			track.Id, event.Kind = 100+uint32(r.Counter), &signalpb.Event_Published{Published: track}
+			track.Id, track.Participant, event.Kind = 100+uint32(r.Counter), 3, &signalpb.Event_Published{Published: track}
 		}
 		if sub := r.Change.GetSubscribe(); sub != nil {
 			event.Kind = &signalpb.Event_Subscribed{Subscribed: sub}
+		}
+		if m := r.Change.GetRestrict(); m != nil {
+			event.Kind = &signalpb.Event_Restricted{Restricted: m}
 		}
 		b.queue(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Feed{Feed: &signalpb.Feed{Events: []*signalpb.Event{event}}}})
 		b.settle()

@@ -20,6 +20,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/gateway/delegate"
 	"github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/internal/livekit/access"
 	"github.com/lanternwork/lantern/internal/media/handshake"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -45,6 +46,8 @@ type Config struct {
 		Seal(plain, context []byte) []byte
 		Open(sealed, context []byte) ([]byte, error)
 	}
+	// Prepare gives a room that has no meeting the settings of a token that joins it.
+	Prepare func(*http.Request, access.Claims) error
 	// Version returns the cluster version that a room's shard is known to have committed.
 	Version func(room string) uint32
 	// Isolated reports that other gateways reach the store, and this one does not.
@@ -169,7 +172,7 @@ func (s *Server) resume(w http.ResponseWriter, r *http.Request, h *hello) {
 	s.mu.Unlock()
 	hers := c != nil && c.hello.claims.Subject == h.claims.Subject && c.hello.claims.Video.Room == h.claims.Video.Room
 	if hers && c.do(func() { c.resume(sock, h) }) {
-		resumes.WithLabelValues("here").Inc()
+		resumedHere.Inc()
 		go c.listen(sock)
 		return
 	}
@@ -178,7 +181,7 @@ func (s *Server) resume(w http.ResponseWriter, r *http.Request, h *hello) {
 		go s.run(t.call, func() { t.begin(sock) })
 		return
 	}
-	resumes.WithLabelValues("lost").Inc()
+	resumesLost.Inc()
 	if s.noteLimit.Allow() {
 		slog.Info("resume failed", "protocol", "livekit", "room", h.claims.Video.Room, "identity", h.claims.Subject, "why", err)
 	}

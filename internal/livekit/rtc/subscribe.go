@@ -45,8 +45,10 @@ type subscriptions struct {
 	wishes
 	// receiver is the session whose transport has the slots.
 	receiver *delegate.Delegate
-	slots    [room.MaxVideoSlots + room.MaxAudioSlots]slot
-	wanted   []*signalpb.Track
+	// slots are the transport's, and then any that have been added. growing says that more have been asked for.
+	slots   []slot
+	growing bool
+	wanted  []*signalpb.Track
 	// placements counts the descriptions, and the client has applied the first known of them.
 	placements, known int
 	// idle counts the last description's sections that could receive, and do not.
@@ -55,20 +57,47 @@ type subscriptions struct {
 }
 
 func newSubscriptions(s *stay, receiver *delegate.Delegate) *subscriptions {
-	ss := &subscriptions{wishes: wishes{stay: s, byTrack: map[uint32]wish{}, talked: map[uint32]int{}, changed: true}, receiver: receiver}
-	for i := range ss.slots {
-		ss.slots[i].kind = sdp.Video
-		if i >= room.MaxVideoSlots {
-			ss.slots[i].kind = sdp.Audio
-		}
-	}
+	ss := &subscriptions{receiver: receiver, wishes: wishes{
+		stay: s, byTrack: map[uint32]wish{}, talked: map[uint32]int{}, barred: map[uint32]bool{}, orders: map[uint32]bool{}, changed: true,
+	}}
+	ss.slots = slices.Concat(slices.Repeat([]slot{{kind: sdp.Video}}, room.MaxVideoSlots), slices.Repeat([]slot{{kind: sdp.Audio}}, room.MaxAudioSlots))
+	ss.takeAddedSlots()
 	return ss
 }
 
-func (ss *subscriptions) decide() {
-	if ss.changed {
-		ss.wanted, ss.changed = slices.Concat(ss.best(sdp.Audio, room.MaxAudioSlots), ss.best(sdp.Video, room.MaxVideoSlots)), false
+// takeAddedSlots follows the Route. Only video slots are added.
+func (ss *subscriptions) takeAddedSlots() {
+	for len(ss.slots) < len(ss.receiver.Route().GetSsrcs())-speaker.TalkerSlots {
+		ss.slots = append(ss.slots, slot{kind: sdp.Video})
 	}
+}
+
+func (ss *subscriptions) decide() {
+	if !ss.changed {
+		return
+	}
+	ss.tellBarred()
+	ss.takeAddedSlots()
+	videos := ss.best(sdp.Video, room.MaxTiles)
+	if have := len(ss.slots) - room.MaxAudioSlots; len(videos) > have {
+		ss.grow()
+		videos = ss.best(sdp.Video, have)
+	}
+	ss.wanted, ss.changed = slices.Concat(ss.best(sdp.Audio, room.MaxAudioSlots), videos), false
+}
+
+// grow asks for all the video slots that there may be. Few clients need them, and each costs an owner some memory.
+func (ss *subscriptions) grow() {
+	if ss.growing {
+		return
+	}
+	ss.growing = true
+	change := &signalpb.Change{Kind: &signalpb.Change_GrowSlots{GrowSlots: &signalpb.GrowSlots{VideoSlots: room.MaxTiles}}}
+	ss.receiver.Request(change, func(_ *signalpb.Event, why *signalpb.Error) {
+		if why != nil {
+			ss.after(max(retryAfter(why), tick), func() { ss.growing, ss.changed = false, true })
+		}
+	})
 }
 
 // want returns a track if it is wanted.
@@ -81,7 +110,7 @@ func (ss *subscriptions) want(id uint32) *signalpb.Track {
 
 func (ss *subscriptions) unplaced() []*signalpb.Track {
 	return slices.DeleteFunc(slices.Clone(ss.wanted), func(t *signalpb.Track) bool {
-		return slices.ContainsFunc(ss.slots[:], func(s slot) bool { return s.track == t.Id })
+		return slices.ContainsFunc(ss.slots, func(s slot) bool { return s.track == t.Id })
 	})
 }
 
@@ -115,7 +144,7 @@ func (ss *subscriptions) renew() {
 			// A slot whose SSRC is only reserved would be given that one again.
 			if s := &ss.slots[i]; s.renewing != route && confirmed {
 				s.renewing, ssrcs = route, append(ssrcs, ss.ssrc(i))
-				ss.reuseIfIgnored(s)
+				ss.reuseIfIgnored(i)
 			}
 		}
 	}
@@ -126,12 +155,12 @@ func (ss *subscriptions) renew() {
 	}
 }
 
-func (ss *subscriptions) reuseIfIgnored(s *slot) {
+func (ss *subscriptions) reuseIfIgnored(slot int) {
 	if ss.version() >= version.FreshSSRCs {
 		return
 	}
 	ss.after(renewalWait, func() {
-		if s.track == 0 && s.renewing != nil {
+		if s := &ss.slots[slot]; s.track == 0 && s.renewing != nil {
 			s.ssrc = 0
 		}
 	})
@@ -150,7 +179,10 @@ func countKinds(tracks []*signalpb.Track) map[sdp.Kind]int {
 }
 
 func (ss *subscriptions) ssrc(slot int) uint32 {
-	return ss.receiver.Route().GetSsrcs()[speaker.TalkerSlots+slot]
+	if ssrcs := ss.receiver.Route().GetSsrcs(); speaker.TalkerSlots+slot < len(ssrcs) {
+		return ssrcs[speaker.TalkerSlots+slot]
+	}
+	return 0 // A Route may lag behind the log.
 }
 
 // outdated reports whether another description would differ from the last, and how many more sections it would need.
@@ -174,7 +206,7 @@ func (ss *subscriptions) place(offer *sdp.Offer) (sids map[string]string) {
 	open := slices.DeleteFunc(slices.Clone(offer.Sections), func(s *sdp.Section) bool { return !s.Receives })
 	for _, t := range ss.unplaced() {
 		rested := slices.IndexFunc(open, func(section *sdp.Section) bool {
-			return section.Kind == kindOf(t) && !slices.ContainsFunc(ss.slots[:], func(s slot) bool { return s.mid == section.MID })
+			return section.Kind == kindOf(t) && !slices.ContainsFunc(ss.slots, func(s slot) bool { return s.mid == section.MID })
 		})
 		if free := ss.free(kindOf(t)); rested >= 0 && free != nil {
 			ss.slots[free[0]] = slot{kind: kindOf(t), track: t.Id, mid: open[rested].MID}
@@ -211,7 +243,7 @@ func (ss *subscriptions) told(placement int) { ss.known = max(ss.known, placemen
 
 // untold reports whether any slot waits for that.
 func (ss *subscriptions) untold() bool {
-	return slices.ContainsFunc(ss.slots[:], func(s slot) bool { return s.track != 0 && s.since > ss.known })
+	return slices.ContainsFunc(ss.slots, func(s slot) bool { return s.track != 0 && s.since > ss.known })
 }
 
 // catchUp asks the room for what each slot should play, and lets it move slots to SSRCs that the client now knows.
@@ -231,7 +263,7 @@ func (ss *subscriptions) catchUp() {
 			next.Track, next.Layer = t.Id, ss.layer(t)
 		}
 		if !s.asking && (next.Track != s.playing || next.Layer != s.layer) {
-			ss.ask(s, next)
+			ss.ask(next)
 		}
 	}
 	if route := ss.receiver.Route(); ready && route.GetConfirm() && route != ss.confirmed {
@@ -248,17 +280,18 @@ func (ss *subscriptions) note(sub *signalpb.Subscription) {
 	}
 }
 
-func (ss *subscriptions) ask(s *slot, next *signalpb.Subscription) {
-	s.asking = true
+func (ss *subscriptions) ask(next *signalpb.Subscription) {
+	ss.slots[next.Slot].asking = true
+	answered := func() { ss.slots[next.Slot].asking = false }
 	ss.receiver.Request(&signalpb.Change{Kind: &signalpb.Change_Subscribe{Subscribe: next}}, func(_ *signalpb.Event, why *signalpb.Error) {
 		if why == nil {
-			s.asking = false
+			answered()
 			return
 		}
 		if t := ss.roster.Track(next.Track); t != nil && why.GetCode() == signalpb.Error_CODE_INVALID {
 			ss.giveUp(t)
 		}
 		// Any other reason passes, or is about to show in the roster.
-		ss.after(max(retryAfter(why), refusalRest), func() { s.asking = false })
+		ss.after(max(retryAfter(why), refusalRest), answered)
 	})
 }

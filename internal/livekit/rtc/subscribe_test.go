@@ -5,12 +5,15 @@ import (
 	"regexp"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/internal/livekit/model"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/sdp"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -81,28 +84,74 @@ func TestAClientWithNoSSRCLeftJoinsAgain(t *testing.T) {
 	}
 }
 
-func TestAResumeRestartsICEWhereTheServerOffers(t *testing.T) {
-	b := newBench(t)
-	b.negotiator.down = b.newConnection(b.session, b.messages, true)
-	b.negotiator.down.keyed = true
-	t.Cleanup(func() { b.negotiator.down.close(true) })
-	var ufrags []string
-	answerAll := func() {
-		for b.settle(); b.negotiator.awaited != 0; b.settle() {
-			for _, m := range b.told() {
-				if offer := m.GetOffer(); offer != nil {
-					ufrags = append(ufrags, ufragLine.FindStringSubmatch(offer.Sdp)[1])
+func TestAResumeRestartsICEWhereTheServerOffersIfThatPathIsDead(t *testing.T) {
+	for dead, want := range map[bool]int{true: 1, false: 0} {
+		onBench(t, func(b *bench) {
+			b.negotiator.up = b.newConnection(b.session, b.messages, false)
+			b.client.deaf = dead
+			var ufrags []string
+			answerAll := func() {
+				for range 100 {
+					b.pass(10 * time.Millisecond)
+					for _, m := range b.told() {
+						if offer := m.GetOffer(); offer != nil {
+							ufrags, b.negotiator.awaited = append(ufrags, ufragLine.FindStringSubmatch(offer.Sdp)[1]), 0
+						}
+					}
 				}
 			}
 			b.negotiator.awaited = 0
+			answerAll()
+			b.negotiator.repeat()
+			answerAll()
+			decoys := slices.DeleteFunc(slices.Clone(ufrags), func(ufrag string) bool { return ufrag == "u" })
+			if len(decoys) != want || ufrags[len(ufrags)-1] != "u" {
+				t.Errorf("the path is dead: %v, and the offers have the usernames %q", dead, ufrags)
+			}
+		})
+	}
+}
+
+func TestMoreVideosThanSlotsAddSlots(t *testing.T) {
+	b := newBench(t)
+	for id := range room.MaxTiles {
+		b.roomSays(fmt.Sprintf(`feed{events{published{id:%d participant:1 source:SOURCE_CAMERA codec:CODEC_VP8 layers{}}}}`, 10+id))
+	}
+	if got := b.commit(); len(got) != 1 || got[0].GetGrowSlots().GetVideoSlots() != room.MaxTiles {
+		t.Fatalf("the room is asked for %v", got)
+	}
+	route := proto.CloneOf(b.session.Route())
+	for range room.MaxTiles - room.MaxVideoSlots {
+		route.Ssrcs = append(route.Ssrcs, index.InitialSSRC(len(route.Ssrcs)+1))
+	}
+	b.queue(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Route{Route: route}})
+	b.settle()
+	if lacking, _ := b.subscriptions.outdated(); lacking[sdp.Video] != room.MaxTiles {
+		t.Errorf("the client is to add %v sections", lacking)
+	}
+}
+
+func TestAnOrderHoldsThroughAResumeUntilTheClientChooses(t *testing.T) {
+	b := newBench(t)
+	sid := b.meeting.TrackSID(b.roster.Track(2))
+	order := func(actor uint32) {
+		message := &signalpb.AppMessage{Topic: model.OrderTopic, To: 3, Data: session.Encode(&livekitpb.Subscribe{Sids: []string{sid}})}
+		feed := &signalpb.Feed{Events: []*signalpb.Event{{Actor: actor, Kind: &signalpb.Event_Message{Message: message}}}}
+		b.queue(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Feed{Feed: feed}})
+		b.settle()
+	}
+	expect := func(when string, want bool) {
+		if got := b.subscriptions.want(2) != nil; got != want {
+			t.Errorf("%s, the track is wanted: %v", when, got)
 		}
 	}
-	answerAll()
-	b.negotiator.repeat()
-	answerAll()
-	if len(ufrags) != 3 || ufrags[1] == "u" || ufrags[2] != "u" {
-		t.Errorf("the offers have the usernames %q", ufrags)
-	}
+	order(1)
+	expect("after Bob's order", true)
+	order(0)
+	b.clientSays(`sync{}`)
+	expect("after the server's, and a resume", false)
+	b.clientSays(`subscribe{sids:"` + sid + `" subscribe:true}`)
+	expect("after her own choice", true)
 }
 
 var ufragLine = regexp.MustCompile(`ice-ufrag:(\S+)`)

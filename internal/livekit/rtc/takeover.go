@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/netip"
@@ -84,7 +85,7 @@ func (s *Server) takeOver(r *http.Request, h *hello) (*takeover, error) {
 
 func (t *takeover) attach(ctx context.Context, open delegate.Opener) error {
 	// The owner must hear of the SSRCs that the client knows, in case the log has missed them.
-	ssrcs := make([]uint32, speaker.TalkerSlots+room.MaxVideoSlots+room.MaxAudioSlots)
+	ssrcs := make([]uint32, speaker.TalkerSlots+room.MaxTiles+room.MaxAudioSlots)
 	for _, p := range t.state.Placements {
 		ssrcs[speaker.TalkerSlots+p.Slot] = p.Ssrc
 	}
@@ -209,7 +210,11 @@ func (t *takeover) restoreDeliveries(from uint64) {
 // begin is the first thing that the call's goroutine does.
 func (t *takeover) begin(sock *socket) {
 	c := t.call
-	resumes.WithLabelValues(map[bool]string{true: "handed_over", false: "rebuilt"}[t.handover != nil]).Inc()
+	if t.handover != nil {
+		handedOver.Inc()
+	} else {
+		rebuilt.Inc()
+	}
 	t.replay()
 	if c.down != c.up {
 		c.down.fence(func() {})
@@ -300,7 +305,10 @@ func (n *negotiator) restore(state *livekitpb.Call) {
 
 // restore keeps a track muted if either the room or the last gateway had it so. A client that differs says so again.
 func (ps *publications) restore(state *livekitpb.Call) {
-	ps.serial, ps.restricted = state.Serial, state.Restricted
+	ps.serial = state.Serial
+	if state.Restricted {
+		ps.setAudience(true, state.Audience)
+	}
 	for _, saved := range state.Publications {
 		p := ps.add(saved.Add, saved.Serial)
 		p.ended, p.silenced, p.watched, p.track.Muted = saved.Ended, saved.Silenced, saved.Published, saved.Muted
@@ -324,10 +332,16 @@ func (ps *publications) reconcile() {
 		if !ps.owns(t) {
 			continue
 		}
-		if p := ps.withID(t.Id); p == nil || p.ended {
+		p := ps.withID(t.Id)
+		if p == nil || p.ended {
 			ps.unpublish(&publication{track: t})
-		} else if p.track.Muted && !t.Muted {
+			continue
+		}
+		if p.track.Muted && !t.Muted {
 			ps.askToMute(p)
+		}
+		if ps.audience != nil || ps.restricted && t.Viewers == nil {
+			ps.askToRestrict(p)
 		}
 	}
 }
@@ -341,7 +355,11 @@ func (ss *subscriptions) restore(state *livekitpb.Call, playing []*signalpb.Subs
 	for _, sub := range playing {
 		ss.note(sub)
 	}
+	maps.Copy(ss.orders, state.Orders)
 	for _, p := range state.Placements {
+		for len(ss.slots) <= int(p.Slot) {
+			ss.slots = append(ss.slots, slot{kind: sdp.Video})
+		}
 		s, of := &ss.slots[p.Slot], wish{contrary: !state.AutoSubscribe}
 		s.track, s.ssrc, s.mid, ss.placed[p.Track] = p.Track, p.Ssrc, p.Mid, true
 		if s.playing == s.track && s.ssrc == ss.ssrc(int(p.Slot)) {

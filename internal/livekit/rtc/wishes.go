@@ -39,6 +39,10 @@ type wishes struct {
 	changed bool
 	// placed has the tracks that another gateway gave the client. It is to have only those until it says what it wants.
 	placed map[uint32]bool
+	// barred has the tracks that the client has been told it may not have, or is nil if it may have missed some of that.
+	barred map[uint32]bool
+	// orders says for some tracks whether the app's server has subscribed the client. That holds until the client chooses again.
+	orders map[uint32]bool
 }
 
 // edit changes the wishes for some tracks, and returns the sids that name none.
@@ -58,12 +62,34 @@ func (w *wishes) edit(sids []string, change func(*wish)) (unknown map[string]boo
 	return unknown
 }
 
-func (w *wishes) choose(m *livekitpb.Subscribe) {
-	sids := m.GetSids()
+func sidsOf(m *livekitpb.Subscribe) []string {
+	sids := slices.Clone(m.GetSids())
 	for _, group := range m.GetGroups() {
 		sids = append(sids, group.GetSids()...)
 	}
-	unknown := w.edit(sids, func(of *wish) { of.contrary = m.GetSubscribe() != w.hello.GetSettings().GetAutoSubscribe() })
+	return sids
+}
+
+// order takes a change of subscriptions from the app's server.
+func (w *wishes) order(m *livekitpb.Subscribe) {
+	w.changed, w.unsaved = true, true
+	for _, t := range w.roster.Tracks {
+		if slices.Contains(m.GetSids(), w.meeting.TrackSID(t)) {
+			w.orders[t.Id] = m.GetSubscribe()
+		}
+	}
+}
+
+// overrule is choose for what the client asks for anew.
+func (w *wishes) overrule(m *livekitpb.Subscribe) {
+	sids, before := sidsOf(m), len(w.orders)
+	maps.DeleteFunc(w.orders, func(id uint32, _ bool) bool { return slices.Contains(sids, w.meeting.TrackSID(w.roster.Track(id))) })
+	w.unsaved = w.unsaved || len(w.orders) != before
+	w.choose(m)
+}
+
+func (w *wishes) choose(m *livekitpb.Subscribe) {
+	unknown := w.edit(sidsOf(m), func(of *wish) { of.contrary = m.GetSubscribe() != w.hello.GetSettings().GetAutoSubscribe() })
 	for sid := range unknown {
 		if m.GetSubscribe() {
 			w.tellFailed(sid, livekitpb.SubscribeFailed_WHY_NOT_FOUND)
@@ -112,13 +138,16 @@ func (w *wishes) hear(talking []uint32) {
 // come first that are not muted, then screens, then those of whoever has talked last, and then the oldest.
 func (w *wishes) best(kind sdp.Kind, slots int) (tracks []*signalpb.Track) {
 	maps.DeleteFunc(w.byTrack, func(id uint32, _ wish) bool { return w.roster.Track(id) == nil })
+	maps.DeleteFunc(w.orders, func(id uint32, _ bool) bool { return w.roster.Track(id) == nil })
 	for _, t := range w.roster.Tracks {
 		of := w.byTrack[t.Id]
 		wanted := of.contrary != w.hello.GetSettings().GetAutoSubscribe() && !of.unplayable
-		if w.placed != nil {
+		if ordered, found := w.orders[t.Id]; found {
+			wanted = ordered && !of.unplayable
+		} else if w.placed != nil {
 			wanted = w.placed[t.Id]
 		}
-		if wanted && kindOf(t) == kind && t.Participant != w.self.GetId() && w.self.GetGrants().GetSubscribe() {
+		if wanted && !w.barred[t.Id] && kindOf(t) == kind && t.Participant != w.self.GetId() && w.self.GetGrants().GetSubscribe() {
 			tracks = append(tracks, t)
 		}
 	}

@@ -3,7 +3,6 @@ package forward
 import (
 	"time"
 
-	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/slice"
 )
@@ -31,7 +30,7 @@ func (r *Room) hearLoudest(m *Member, hears bool) {
 func (t *track) playIfLoudest(l *layer, p *Packet, talker bool, now time.Duration) {
 	t.voice.Observe(p.Level, !talker, now)
 	for _, m := range t.room.loudestOnly {
-		if !m.live || m.id == t.info.Participant || !media.Readable(m.transport, t.info) {
+		if !m.live || m.id == t.info.Participant || !m.mayHear(t) {
 			continue
 		}
 		s := m.slots.talker(0)

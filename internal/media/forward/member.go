@@ -38,6 +38,7 @@ type Member struct {
 	due       time.Duration
 	transport *signalpb.Transport
 	keyedAt   uint64
+	identity  string
 
 	heard, connected time.Duration
 	// receivesSince is a time from which on it has been allowed to receive media, or 0.
@@ -105,7 +106,7 @@ func (r *Room) Add(logged *logpb.Member, ciphers *index.Ciphers, path Path, now 
 	progress, transport := logged.Progress, logged.Credentials.Transport
 	m := &Member{
 		room: r, id: logged.Participant.Id, keyedAt: progress.KeyedAt, transport: transport, roundTrip: maxGuessedRoundTrip,
-		resumes: transport.ResumesMedia, relayedFrom: progress.RelayedFrom,
+		resumes: transport.ResumesMedia, relayedFrom: progress.RelayedFrom, identity: logged.Participant.Identity,
 	}
 	sequence := progress.TransportSequence
 	m.out = outlet{

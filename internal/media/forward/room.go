@@ -49,6 +49,7 @@ type Room struct {
 	overdue bool
 
 	speakers  speaker.Selector
+	levels    speaker.Levels
 	dominant  speaker.Dominant
 	announced [speaker.TalkerSlots]uint32
 	// loudestOnly are the listeners who have a single talker slot.
@@ -194,6 +195,9 @@ func (r *Room) Asked(track uint32, layer int, urgent bool, now time.Duration) {
 // Talkers returns the track in each talker slot, or 0.
 func (r *Room) Talkers() [speaker.TalkerSlots]uint32 { return r.speakers.Selected() }
 
+// Levels returns those of the talkers who were last announced.
+func (r *Room) Levels() speaker.Levels { return r.levels }
+
 // FollowTalkers takes the Talkers of the Room whose choice is announced, from time to time.
 func (r *Room) FollowTalkers(tracks [speaker.TalkerSlots]uint32, now time.Duration) {
 	r.speakers.Follow(tracks, now)
@@ -222,8 +226,8 @@ func (r *Room) Service(now time.Duration) {
 	}
 
 	r.speakers.Expire(now)
-	if speaking, changed := r.speakers.Speaking(now), r.dominant.Review(&r.speakers, now); changed || speaking != r.announced {
-		r.announced = speaking
+	if speaking, changed := r.speakers.Speaking(now), r.dominant.Review(&r.speakers, now); changed || speaking != r.announced || r.levels.Stale(&r.speakers, now) {
+		r.announced, r.levels = speaking, r.speakers.Levels(now)
 		r.host.Talking(speaking, r.dominant.Track)
 	}
 }

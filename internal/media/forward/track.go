@@ -195,7 +195,7 @@ func (t *track) talk(l *layer, p *Packet, now time.Duration) bool {
 	for batch := range slices.Chunk(t.room.members, prefetchBatch) {
 		prefetchTalkerSlot(batch, talkerSlot)
 		for _, m := range batch {
-			if m.live && m.listens && m.id != t.info.Participant && (len(t.watchers) == 0 || !m.slots.pins(t)) && media.Readable(m.transport, t.info) {
+			if m.live && m.listens && m.id != t.info.Participant && (len(t.watchers) == 0 || !m.slots.pins(t)) && m.mayHear(t) {
 				m.slots.talker(talkerSlot).play(l, p, now)
 			}
 		}

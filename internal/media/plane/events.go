@@ -65,6 +65,8 @@ type PeerStats struct {
 	Peer *Peer
 	forward.Quality
 	Address netip.AddrPort
+	// Stream says that the client comes to a relay by TCP or TLS.
+	Stream bool
 }
 
 // LastStats has the totals of a transport that has been replaced.
@@ -80,6 +82,8 @@ type Shedding struct{}
 type Talking struct {
 	Tracks  []uint32
 	Loudest uint32
+	// Levels are those of Tracks, in -dBov.
+	Levels []uint32
 }
 
 // Checkpoint is to be logged, and passed to Room.Commit once it has committed.

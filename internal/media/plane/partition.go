@@ -254,6 +254,7 @@ func (part *partition) Rotating(m *forward.Member) { part.Owner.Notify(part.peer
 // Talking implements forward.Host.
 func (part *partition) Talking(talkerSlots [speaker.TalkerSlots]uint32, loudest uint32) {
 	if part.first {
-		part.Owner.Notify(Talking{slice.Without(talkerSlots[:], 0), loudest})
+		levels := part.media.Levels().Of
+		part.Owner.Notify(Talking{slice.Without(talkerSlots[:], 0), loudest, slice.Without(levels[:], 0)})
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/index"
@@ -147,6 +149,20 @@ func (r *Room) Mute(track uint32, muted bool) {
 		r.each(mute{track, muted})
 	}
 }
+
+// Restrict says who may hear a track without a subscription.
+func (r *Room) Restrict(m *signalpb.Restrict) {
+	if t, ok := r.tracks[m.Track]; ok {
+		t.info = proto.CloneOf(t.info)
+		t.info.Viewers = m.Viewers
+		r.tracks[m.Track] = t
+		r.each(restrict{m})
+	}
+}
+
+type restrict struct{ *signalpb.Restrict }
+
+func (c restrict) apply(part *partition) { part.media.Restrict(c.Track, c.Viewers) }
 
 // Commit takes a checkpoint that has committed.
 func (r *Room) Commit(c Checkpoint) {

@@ -16,7 +16,7 @@ func (part *partition) reportStats() {
 			continue
 		}
 		if q := p.member.Quality(); q.Sent+q.Received != p.counted {
-			p.counted, stats.Peers = q.Sent+q.Received, append(stats.Peers, PeerStats{p.handle, q, p.address()})
+			p.counted, stats.Peers = q.Sent+q.Received, append(stats.Peers, PeerStats{p.handle, q, p.address(), p.tunnel != nil && p.tunnel.header.Client.Stream})
 		}
 	}
 	if len(stats.Peers) > 0 {

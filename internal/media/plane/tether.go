@@ -15,7 +15,7 @@ import (
 // This file serves a client whose DTLS ends in a gateway, so that its data channels outlast this worker.
 
 // A client's gateway is passed dtlsRate datagrams a second, after dtlsBurst. That is over twice what the limits on its messages allow.
-const dtlsRate, dtlsBurst = 1000, 1000
+const dtlsRate, dtlsBurst = 1000, 16_000
 
 // DTLS is an Event with a datagram for a peer's gateway.
 type DTLS struct {

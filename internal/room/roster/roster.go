@@ -88,6 +88,11 @@ func (r *Roster) Apply(e *signalpb.Event) {
 			r.Tracks[i] = proto.CloneOf(r.Tracks[i])
 			r.Tracks[i].Muted = kind.Muted.Muted
 		}
+	case *signalpb.Event_Restricted:
+		if i, ok := find(r.Tracks, kind.Restricted.Track); ok {
+			r.Tracks[i] = proto.CloneOf(r.Tracks[i])
+			r.Tracks[i].Viewers = kind.Restricted.Viewers
+		}
 	case *signalpb.Event_Attributes:
 		if i, ok := find(r.Participants, cmp.Or(kind.Attributes.Participant, e.Actor)); ok {
 			merged := map[string]string{}

@@ -16,6 +16,9 @@ import (
 
 const maxPaths, maxListed = 4, 5
 
+// MaxDevice is in bytes.
+const MaxDevice = 120
+
 // Sum returns the tally of two parts of a stay, of which either may be nil. It changes neither.
 func Sum(a, b *logpb.Tally) *logpb.Tally {
 	return &logpb.Tally{
@@ -30,6 +33,7 @@ func Sum(a, b *logpb.Tally) *logpb.Tally {
 		LongestHandoffGapMs: max(a.GetLongestHandoffGapMs(), b.GetLongestHandoffGapMs()),
 		LastReport:          max(a.GetLastReport(), b.GetLastReport()),
 		Relayed:             a.GetRelayed() || b.GetRelayed(),
+		Device:              cmp.Or(a.GetDevice(), b.GetDevice()),
 		Paths:               WithPaths(a.GetPaths(), b.GetPaths()...),
 		Freezes:             sumFreezes(a.GetFreezes(), b.GetFreezes()),
 		Usage:               sumUsage(a.GetUsage(), b.GetUsage()),
@@ -82,7 +86,7 @@ func Of(m *logpb.Member, unlogged *logpb.Tally, now time.Duration) *signalpb.Sum
 	t := Sum(m.Tally, unlogged)
 	s := &signalpb.Summary{
 		Participant: m.Participant.GetId(), Identity: m.Participant.GetIdentity(), Seconds: seconds(t.MeasuredMs),
-		Paths: t.Paths, Relayed: t.Relayed, Reconnects: t.Reconnects, Drains: m.Drains, Crashes: m.Crashes,
+		Device: t.Device, Paths: t.Paths, Relayed: t.Relayed, Reconnects: t.Reconnects, Drains: m.Drains, Crashes: m.Crashes,
 		Uplink: traffic(t.UplinkPackets, t.UplinkLost), Downlink: traffic(t.DownlinkPackets, t.DownlinkLost),
 		FairSeconds: seconds(t.FairMs), PoorSeconds: seconds(t.PoorMs), AwaySeconds: seconds(t.AwayMs),
 		Usage: usage(t.Usage),

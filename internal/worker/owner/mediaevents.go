@@ -30,6 +30,7 @@ func (o *Owner) fromMedia(event plane.Event) {
 			t.with(stats.Peer, func(p *person) {
 				t.reportFlaws(p, stats.Flaws)
 				o.summaries.measure(p, &p.connection, stats.Quality)
+				o.summaries.notePath(p, stats)
 				o.qualities.measure(p, stats)
 			})
 		}
@@ -44,9 +45,9 @@ func (o *Owner) fromMedia(event plane.Event) {
 		o.log.Info("shedding has changed how many layers are forwarded", "layers", layers)
 		o.demands.limit(layers)
 	case plane.Talking:
-		o.talkers.loudest = e.Loudest
-		o.talkers.set(e.Tracks)
-		o.views.hear(e.Tracks)
+		if o.talkers.hear(e) {
+			o.views.hear(e.Tracks)
+		}
 	case plane.Notice:
 		if o.phase != Stopped && o.provesSuccession(e) {
 			o.revoked.Store(true)

@@ -198,6 +198,8 @@ func (o *Owner) apply(entry *logpb.Entry) {
 	case *signalpb.Event_Unpublished:
 		o.people.dropTrack(kind.Unpublished.Track)
 		o.removeTrack(kind.Unpublished.Track)
+	case *signalpb.Event_Restricted:
+		o.media.Restrict(kind.Restricted)
 	case *signalpb.Event_Muted:
 		o.media.Mute(kind.Muted.Track, kind.Muted.Muted)
 	case *signalpb.Event_Subscribed:

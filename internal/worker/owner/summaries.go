@@ -121,6 +121,9 @@ func (s *summaries) note(from *Session, report *signalpb.Report) {
 	if report.Path != "" {
 		t.Paths = summary.WithPaths(t.Paths, p.connection.path)
 	}
+	if member.Tally.GetDevice() == "" && len(report.Device) <= summary.MaxDevice {
+		t.Device = cmp.Or(t.Device, report.Device)
+	}
 	t.LongestHandoffGapMs = max(t.LongestHandoffGapMs, report.GapMs)
 	for _, f := range report.Freezes {
 		last := max(member.Tally.GetLastReport(), t.LastReport)
@@ -198,6 +201,13 @@ func (s *summaries) judge(p *person, endedBy time.Duration) {
 		}
 		p.freezes.Count(p.unlogged, report.Span, summary.Cause(report.Span, &p.evidence, evidence, s.lastTakeover()), identity)
 		p.unlogged.LastReport = report.number
+	}
+}
+
+// notePath is for a client whose gateway cannot tell which way its media takes.
+func (*summaries) notePath(p *person, stats plane.PeerStats) {
+	if stats.Peer.Transport.Tethered {
+		p.unlogged.Paths = summary.WithPaths(p.unlogged.Paths, map[bool]string{true: "tcp", false: "udp"}[stats.Stream])
 	}
 }
 

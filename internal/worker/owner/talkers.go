@@ -1,8 +1,10 @@
 package owner
 
 import (
+	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -23,8 +25,35 @@ type talkers struct {
 	message *clusterpb.FromWorker
 }
 
-func (t *talkers) set(tracks []uint32) {
-	t.message = t.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Talkers{Talkers: &signalpb.Talkers{Tracks: tracks, Complete: t.complete, Loudest: t.loudest}}})
+// hear reports whether more has changed than levels. Those alone go only to the gateways of LiveKit's clients, since ours measure their own.
+func (t *talkers) hear(e plane.Talking) (news bool) {
+	last := t.message.GetMessage().GetTalkers()
+	news = last == nil || last.Loudest != e.Loudest || !slices.Equal(last.Tracks, e.Tracks)
+	t.loudest = e.Loudest
+	if news {
+		t.set(e.Tracks, e.Levels)
+		return true
+	}
+	t.compose(e.Tracks, e.Levels)
+	for _, sub := range t.audience.subscriptions {
+		var tethered []*Session
+		for _, s := range sub.live {
+			if s.person.peer.Transport.Tethered && !s.LinkFull() {
+				tethered = append(tethered, s)
+			}
+		}
+		sendToAll(tethered, t.message, t.audience.crowdWait())
+	}
+	return false
+}
+
+func (t *talkers) compose(tracks, levels []uint32) {
+	m := &signalpb.Talkers{Tracks: tracks, Levels: levels, Complete: t.complete, Loudest: t.loudest}
+	t.message = t.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Talkers{Talkers: m}})
+}
+
+func (t *talkers) set(tracks, levels []uint32) {
+	t.compose(tracks, levels)
 	t.audience.broadcast(t.message, t.audience.crowdWait())
 }
 
@@ -39,7 +68,7 @@ func (t *talkers) settle(now time.Duration) {
 		t.tickWithin(tickGrid)
 	}
 	if t.message == nil || t.complete && !t.anybody() {
-		t.set(nil)
+		t.set(nil, nil)
 	}
 }
 

@@ -90,7 +90,8 @@ const commands: Record<string, (word: string) => unknown> = {
   show: (state) => eachVideo((video) => video.setEnabled(state === "on")),
   width: (width) => eachVideo((video) => video.setVideoDimensions({ width: Number(width), height: 1 })),
   resume: () => room.simulateScenario("signal-reconnect"),
-  restrict: () => me.setTrackSubscriptionPermissions(false),
+  restrict: (participantIdentity) =>
+    me.setTrackSubscriptionPermissions(false, [{ participantIdentity, allowAll: true }]),
   losses: async () => {
     let lost = 0;
     for (const other of room.remoteParticipants.values()) {
