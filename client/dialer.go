@@ -99,6 +99,9 @@ func (c *Client) dial(probe bool, now time.Duration) {
 	d.candidates = append(d.candidates, conn)
 	if !probe {
 		d.unanswered++
+		if old := c.signal.conn; old != nil && old.patience > silence {
+			d.unanswered = max(d.unanswered, quickDials+1)
+		}
 		c.alarm.set(&d.dialAt, now+dialPatience(d.unanswered, d.lastDial))
 	}
 	go c.converse(ctx, conn, d.urls[index])

@@ -258,9 +258,7 @@ func TestAClientThatNeedsNothingAddsNoDialToAJam(t *testing.T) {
 	})
 }
 
-// A request would otherwise wait for seconds behind a gateway that has frozen.
 func TestARequestThatMeetsTheStartOfAJamAddsNoDial(t *testing.T) {
-	knownbug.Expect(t, "dials in a jam")
 	inCall(t, func(r *rig) {
 		r.set(true, 0)
 		r.SetAttributes(map[string]string{"a": "b"})
@@ -298,7 +296,7 @@ func TestAPongThatCouldWaitIsDueAsSoonAsTheClientNeedsItsGateway(t *testing.T) {
 			r.step(func(time.Duration) { r.signal.conn.slow = true })
 			r.SetAttributes(map[string]string{"a": "b"})
 		}, beatInterval},
-		"a request":     {func(r *rig) { r.SetAttributes(map[string]string{"a": "b"}) }, 2 * silence},
+		"a request":     {func(r *rig) { r.SetAttributes(map[string]string{"a": "b"}) }, silence + idleInterval},
 		"media stopped": {(*rig).stall, 2 * silence},
 	} {
 		inCall(t, func(r *rig) {

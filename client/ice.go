@@ -59,6 +59,9 @@ type ice struct {
 	// proves too little: neither a relay nor a worker sends media to a new address for that alone.
 	doubted time.Duration
 
+	// interrupted is set from the end of a flow of media until the worker is heard again.
+	interrupted bool
+
 	checkAt, stallAt, silenceAt, quietAt time.Duration
 }
 
@@ -72,7 +75,7 @@ type check struct {
 // turnTo forgets the last worker, but keeps its credentials, which the next accepts too.
 func (i *ice) turnTo(epoch uint64, candidates []netip.AddrPort, now time.Duration) {
 	*i = ice{
-		t: i.t, sendTo: i.sendTo, rtt: i.rtt, trips: i.trips, lastMedia: i.lastMedia, doubted: i.doubted, quietAt: i.quietAt,
+		t: i.t, sendTo: i.sendTo, rtt: i.rtt, trips: i.trips, lastMedia: i.lastMedia, doubted: i.doubted, interrupted: i.interrupted, quietAt: i.quietAt,
 		epoch: epoch, ufrag: i.ufrag, password: i.password, candidates: candidates,
 	}
 	i.t.c.alarm.set(&i.reporter.due, now+checksSettle)
@@ -121,19 +124,13 @@ func (i *ice) restart(epoch uint64, route *signalpb.Route, seamless, expected bo
 // check sends a Binding request and plans the next. It tries every address
 // until one answers, and again if that one falls silent.
 func (i *ice) check(now time.Duration) {
-	wait := firstRetry << min(i.tries, 3)
 	if i.asking == 0 {
 		i.asking = now
 	}
 	if media := &i.t.c.media; media.unanswered == 0 {
 		media.unanswered = now
 	}
-	switch {
-	case now-i.asking >= unreachableAfter:
-		wait = time.Second
-	case i.selected.IsValid():
-		wait = max(wait, 2*i.rtt, 100*time.Millisecond)
-	}
+	wait := i.retryWait(now)
 	for _, to := range i.candidates {
 		if !i.selected.IsValid() || to == i.selected || i.tries >= 3 {
 			i.sendCheck(to, to == i.selected || len(i.candidates) == 1, now)
@@ -141,6 +138,40 @@ func (i *ice) check(now time.Duration) {
 	}
 	i.tries++
 	i.t.c.alarm.set(&i.checkAt, now+wait)
+}
+
+// retryWait is how long the check that goes out now has for its answer. Checks come thick only where they
+// add little to a flow of media, or the gateway has shown that the client's own network is not what holds them up.
+func (i *ice) retryWait(now time.Duration) time.Duration {
+	wait, conn := firstRetry<<min(i.tries, 3), i.t.c.signal.conn
+	switch {
+	case i.idle(now) && conn != nil && !i.overtaken():
+		return max(2*i.rtt, min(max(silence<<min(3*i.tries, 6), 2*i.trips[0], 2*conn.lag(now)), beatInterval))
+	case now-i.asking >= unreachableAfter:
+		return time.Second
+	case i.selected.IsValid():
+		wait = max(wait, 2*i.rtt, 100*time.Millisecond)
+	}
+	return max(wait, min(conn.lag(now)/2, time.Second))
+}
+
+// idle reports that no media waits for the path.
+func (i *ice) idle(now time.Duration) bool {
+	sending := i.t.fallback.samples > 0
+	return i.selected.IsValid() && i.t.cipher != nil && !i.interrupted && !sending && now-i.lastMedia >= silence
+}
+
+// overtaken reports that the gateway has promptly answered a ping which left after the first of the unanswered checks.
+func (i *ice) overtaken() bool {
+	conn := i.t.c.signal.conn
+	return conn != nil && conn.ponged > i.asking && conn.trip <= silence+2*i.rtt
+}
+
+// ponged has a check repeated soon, if it was only waiting for that.
+func (i *ice) ponged(now time.Duration) {
+	if i.asking != 0 && i.overtaken() {
+		i.t.c.alarm.setBy(&i.checkAt, now+i.retryWait(now))
+	}
 }
 
 func (i *ice) username() stun.Username { return stun.NewUsername(i.ufrag + ":" + ownUfrag) }
@@ -198,9 +229,9 @@ func (i *ice) receive(m *stun.Message, from netip.AddrPort, now time.Duration) b
 	}
 	if i.doubted != 0 {
 		i.t.receiver.sendEmptyReport(now)
-		c.alarm.setBy(&i.checkAt, now+max(silence, now-i.doubted))
+		c.alarm.setBy(&i.checkAt, now+max(silence, now-i.doubted, 2*i.trips[0]))
 	}
-	i.reporter.note(c, max(now-answered.at, 1))
+	i.reporter.noteAnswer(c, max(now-answered.at, 1), now)
 	i.t.reached(firstGotThrough)
 	c.tick(now) // spares an idle client the wake-up for the retry
 	return true
@@ -229,7 +260,7 @@ func (i *ice) heard(now time.Duration) {
 	} else if now-i.steadySince >= steadyAfter {
 		i.t.c.alarm.set(&i.stallAt, now+stall)
 	}
-	i.lastMedia, i.lastHeard, i.doubted = now, now, 0
+	i.lastMedia, i.lastHeard, i.doubted, i.interrupted = now, now, 0, false
 	i.setLost(false)
 }
 
@@ -244,7 +275,7 @@ func (i *ice) heardFeedback(now time.Duration) {
 
 // heardRTCP notes authentic SRTCP, which a worker sends even when it has no media.
 func (i *ice) heardRTCP(now time.Duration) {
-	i.lastHeard, i.doubted = now, 0
+	i.lastHeard, i.doubted, i.interrupted = now, 0, false
 	i.t.c.alarm.set(&i.quietAt, now+quietAfter)
 }
 
@@ -290,6 +321,7 @@ func (i *ice) tick(now time.Duration) {
 		i.doubted = now
 	}
 	if c.alarm.due(&i.silenceAt, now) {
+		i.interrupted = true
 		i.doubt(now)
 		c.probeGateway(now)
 		// A routine check may have gone out since the media stopped.
@@ -301,16 +333,20 @@ func (i *ice) tick(now time.Duration) {
 		return
 	}
 	quiet := now - i.quietSince(now)
-	if quiet >= silence {
-		c.probeGateway(now) // news of a successor can only come that way
+	switch conn := c.signal.conn; {
+	case quiet < silence || conn == nil:
+	case i.t.covered(now):
+		c.ping(conn, c.patience(conn, now), now)
+	default:
+		c.probeGateway(now) // news of a successor may only come that way
 	}
 	// A queue on the client's own network holds up pongs as well, and no other worker would be a cure for it.
-	if quiet >= lostAfter+max(i.rtt, c.signal.conn.lag(now)) {
+	if i.overtaken() && quiet >= lostAfter+max(i.rtt, c.signal.conn.lag(now)) {
 		i.setLost(true)
 	}
 	i.t.fallback.silent(i, now)
 	i.t.redialIfSilent(quiet, now)
-	if quiet >= unansweredAfter+i.rtt && now-i.lastHeard >= unansweredAfter {
+	if i.overtaken() && quiet >= unansweredAfter+i.rtt && now-i.lastHeard >= unansweredAfter {
 		i.reporter.note(c, 0)
 	}
 	if since := c.media.unanswered; since != 0 && now-max(since, i.lastMedia) >= unreachableAfter {

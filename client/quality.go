@@ -68,12 +68,27 @@ type checkReporter struct {
 	unanswered bool
 	told       *signalpb.Checks
 	due        time.Duration
+	// leaptAt is since when answers have taken far longer than roundTrip, or 0.
+	leaptAt time.Duration
 }
 
 // attached is called at each Attached, which may be from an owner that has been told nothing.
 func (r *checkReporter) attached(c *Client, now time.Duration) {
 	r.told = nil
 	c.alarm.set(&r.due, now+checksSettle)
+}
+
+// noteAnswer takes the round trip of a check. A leap is reported only once it has lasted. A jam would
+// else have everybody report one, and each report has the whole room told of a poor connection.
+func (r *checkReporter) noteAnswer(c *Client, roundTrip, now time.Duration) {
+	if r.roundTrip == 0 || roundTrip <= r.roundTrip+stall {
+		r.leaptAt = 0
+	} else if r.leaptAt == 0 {
+		r.leaptAt = now
+	}
+	if r.leaptAt == 0 || now-r.leaptAt >= leapLasts {
+		r.note(c, roundTrip)
+	}
 }
 
 // note takes the round trip of a check that was answered, or 0 if the worker has long been silent.

@@ -24,6 +24,7 @@ type Request struct {
 
 	c       *Client
 	sends   int
+	sentAt  time.Duration
 	outcome *Outcome
 	effect  func(Outcome) // the client's own, run under its lock
 	then    []func(Outcome)
@@ -114,7 +115,7 @@ func (c *Client) sendRequest(r *Request, now time.Duration) {
 	if conn == nil || !conn.open {
 		return
 	}
-	r.sends++
+	r.sends, r.sentAt = r.sends+1, now
 	c.alarm.setBy(&conn.probeAt, now+silence+c.signal.rtt)
 	request := &signalpb.Request{Counter: r.Counter, Attachment: conn.attachment, Retry: r.sends > 1, Change: r.Change}
 	c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Request{Request: request}})
@@ -128,6 +129,7 @@ func (c *Client) answeredBy(e *signalpb.Event) *Request {
 	for _, r := range c.requests.undecided {
 		if r.Counter == e.Counter {
 			r.inFeed = true
+			c.signal.conn.noteAnswer(r.sentAt, clock())
 			return r
 		}
 	}

@@ -67,6 +67,9 @@ func (s *standby) restart(now time.Duration) {
 	s.t.c.alarm.set(&s.checkAt, now+mathrand.N(standbyRetry))
 }
 
+// covered reports that a standby could nominate the client with no gateway, and that nothing plays meanwhile.
+func (t *transport) covered(now time.Duration) bool { return t.standby.paired && t.ice.idle(now) }
+
 // took reports whether a new owner's route leads to the standby, which has a pair to nominate.
 func (s *standby) took(route *signalpb.Route) bool {
 	return s.paired && slices.Equal(route.Addresses, s.route.GetStandbyAddresses())
@@ -106,7 +109,7 @@ func (s *standby) receive(m *stun.Message, from netip.AddrPort, now time.Duratio
 	case epoch == 0 && known && s.route != nil:
 		s.answer(m, from, password)
 		s.paired, s.tries = true, 0
-		s.checkAt = t.c.alarm.nextBeat(now + wire.KeepAlive + time.Second)
+		s.checkAt = t.c.alarm.nextBeat(now + wire.KeepAlive + beatInterval)
 	case t.cipher != nil && (epoch > t.ice.epoch && candidates != nil || epoch == t.ice.epoch && slices.Contains(t.ice.candidates, from)):
 		if rolled, found := m.Attributes.Get(wire.AttrSSRCs); found {
 			rolled.Value = rolled.Value[:min(len(rolled.Value), 4*len(t.receiver.slots))] // Only a route says what an added slot is for.

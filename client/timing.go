@@ -34,6 +34,8 @@ const (
 	lostAfter = 600 * time.Millisecond
 	// probeMargin is how much later than the Route that tells of them a probe's packets may come.
 	probeMargin = 120 * time.Millisecond
+	// leapLasts is how long a round trip must have been over a stall longer than it was, before that is reported.
+	leapLasts = 8 * time.Second
 	// longestGap is how long after a handoff a stream is still waited for.
 	longestGap = 30 * time.Second
 )
@@ -53,11 +55,13 @@ func Backoff(failures int, err error) time.Duration {
 	return max(half, hint) + rand.N(max(half, hint/2))
 }
 
+// A client that is in a hurry makes quickDials with no back-off, since a load balancer may pick the same silent gateway again.
+const quickDials = 3
+
 // dialPatience is how long the newest of a number of unanswered dials has
-// before another starts, given how long the last successful one took. The first
-// three are quick, since a load balancer may pick the same silent gateway again.
+// before another starts, given how long the last successful one took.
 func dialPatience(unanswered int, lastDial time.Duration) time.Duration {
-	wait := (silence + 2*lastDial) << min(max(unanswered-3, 0), 5)
+	wait := (silence + 2*lastDial) << min(max(unanswered-quickDials, 0), 5)
 	return min(wait+rand.N(wait/4), dialTimeout)
 }
 

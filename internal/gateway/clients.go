@@ -33,6 +33,12 @@ func (cs *clients) remove(c *client) {
 	clientsGauge.Dec()
 }
 
+func (cs *clients) count() int {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	return len(cs.open)
+}
+
 func (cs *clients) all() []*client {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()

@@ -10,6 +10,9 @@ import (
 	"net/http"
 	"sync"
 	"syscall"
+
+	"github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 const (
@@ -17,6 +20,8 @@ const (
 	maxUnproven = 8192
 	// reservedFiles is for links, the ops port and the logs.
 	reservedFiles = 1024
+	// A room takes no newcomer once it has joinShare times as many connections as are free, and no resume from resumeShare times.
+	joinShare, resumeShare = 4, 16
 )
 
 var errNoFiles = errors.New("the gateway has as many clients as its limit on open files allows")
@@ -122,8 +127,23 @@ func (cs *connections) forget(conn net.Conn) {
 }
 
 // full reports that a new connection would be closed at once.
-func (cs *connections) full() bool {
+func (cs *connections) full() bool { return cs.free() <= 0 }
+
+// free counts the connections that can still be had, unproven ones included.
+func (cs *connections) free() int {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	return len(cs.open)-cs.unproven.Len() >= cs.limit
+	return cs.limit - len(cs.open) + cs.unproven.Len()
+}
+
+// checkShare keeps a room that holds so many connections from taking the last of them.
+func (cs *connections) checkShare(held int, hello session.Hello) *signalpb.Error {
+	const why = "this room has its share of the gateway's connections: use another gateway"
+	switch free := cs.free() + 1; { // The asker's own may have been proved already.
+	case hello.Admission != nil && !hello.Admission.GetRetry() && held >= joinShare*free:
+		return session.Failure(signalpb.Error_CODE_UNAVAILABLE, why)
+	case held >= resumeShare*free:
+		return session.Failure(signalpb.Error_CODE_RESUME, why) // That leaves a repeated join undecided.
+	}
+	return nil
 }

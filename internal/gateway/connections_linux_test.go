@@ -13,9 +13,9 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/sim/standstill"
 	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/token"
 )
 
 // limitFiles starts the gateway again under a limit on open files.
@@ -51,7 +51,7 @@ func TestIdleSocketsKeepNobodyOutAndEndNoCall(t *testing.T) {
 	ada.quiet()
 
 	for i := 2; i < files/2; i++ {
-		l.enter("r", fmt.Sprint("guest", i))
+		l.enter(fmt.Sprint("room", i), fmt.Sprint("guest", i))
 	}
 	if got := l.readiness(l.Process("g1")); !strings.Contains(got, "open files") {
 		t.Errorf("a full gateway's check got %q", got)
@@ -80,16 +80,22 @@ func TestResumesThatFailWithASoundTicketKeepNobodyOut(t *testing.T) {
 }
 
 func TestOneRoomsPeopleCannotFillAGateway(t *testing.T) {
-	knownbug.Expect(t, "nobody else can connect")
 	const files = 128
 	l := startLive(t, 1)
 	l.limitFiles(files)
+	l.enter("r", "host")
+	admitted := 1
 	for i := range files / 2 {
-		l.enter("r", fmt.Sprint("guest", i))
+		c := l.dial()
+		c.join(l.sign(token.Claims{Room: "r", Identity: fmt.Sprint("guest", i)}), i >= files*7/16)
+		if m := c.next(); m.GetAttached() != nil {
+			admitted++
+		} else if !strings.Contains(m.GetClosed().GetMessage(), "its share") {
+			t.Fatalf("got %v", m)
+		}
 	}
-	ws, _, err := websocket.Dial(t.Context(), l.url+"/v1/signal", nil) //nolint:bodyclose // The library closes it.
-	if err != nil {
-		t.Fatal("nobody else can connect:", err)
+	if admitted < files*3/8 {
+		t.Errorf("only %d got in", admitted)
 	}
-	_ = ws.CloseNow()
+	l.enter("another", "ada")
 }

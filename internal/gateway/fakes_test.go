@@ -253,8 +253,8 @@ type fakeWorker struct {
 	inbox chan session
 	// shardHints says that the worker hears the store.
 	shardHints atomic.Bool
-	// owesAnswer is set if it was asked for a keepalive while it was silent.
-	owesAnswer atomic.Bool
+	// owesAnswer has the links on which it was asked for a keepalive while it was silent.
+	owesAnswer sync.Map
 	keepalives atomic.Int64
 	// stuck is a link on which no more keepalives get through.
 	stuck atomic.Pointer[link.Conn]
@@ -292,7 +292,11 @@ func startWorker(t testing.TB, listener net.Listener, set *credentials.Set, id u
 			conn.Send(m)
 		}
 	}
-	w.serve(t, listener, set.ServerTLS(), func(conn *link.Conn) { keepalive(conn, w.owesAnswer.Swap(false)) }, func(conn *link.Conn) {
+	beat := func(conn *link.Conn) {
+		_, owed := w.owesAnswer.LoadAndDelete(conn)
+		keepalive(conn, owed)
+	}
+	w.serve(t, listener, set.ServerTLS(), beat, func(conn *link.Conn) {
 		for m := new(clusterpb.ToWorker); conn.Receive(m) == nil; m = new(clusterpb.ToWorker) {
 			w.deaf <- struct{}{}
 			<-w.deaf
@@ -308,7 +312,7 @@ func startWorker(t testing.TB, listener net.Listener, set *credentials.Set, id u
 			case m.GetKeepalive() == nil:
 				w.inbox <- session{m, conn}
 			case w.silent.Load():
-				w.owesAnswer.Store(true)
+				w.owesAnswer.Store(conn, true)
 			case m.GetKeepalive().GetAsk():
 				keepalive(conn, true)
 			}

@@ -86,6 +86,7 @@ type gateway struct {
 	connections *connections
 	fleet       *fleet
 	health      findings
+	rations     rations
 	stopping    atomic.Bool
 	clients     *clients
 	livekit     *rtc.Server

@@ -58,6 +58,9 @@ func (c *client) leaveRoom(r *localRoom, beacon *signalpb.Goodbye) {
 		if beacon != nil {
 			c.session.NoteGoodbye(now, beacon)
 		}
+		if !c.delegated { // Its end has crossed no network.
+			c.g.rations.noteExit(now, c.session.Urged())
+		}
 		orphaned = c.session.Orphan(now)
 	})
 	release := func() {

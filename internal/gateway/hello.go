@@ -168,6 +168,9 @@ func (c *client) enter(name string, hello session.Hello, recipient session.Clien
 	} else {
 		hellos.WithLabelValues("resume").Inc()
 	}
+	if problem := c.g.connections.checkShare(c.g.rooms.users(name), hello); problem != nil {
+		return problem
+	}
 	r, shard, listed := c.g.rooms.acquire(name)
 	if hello.Admission != nil && shard != c.g.store.For(name) {
 		listed = nil // A later shard may have the room saved, which only a question shows.

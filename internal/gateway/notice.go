@@ -3,41 +3,23 @@ package gateway
 import (
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-const (
-	// strandedAfter is longer than a failover. An owner that the store still lists
-	// so long after the gateway lost it is one that other gateways can reach.
-	strandedAfter = time.Second
-
-	// Each TryElsewhere costs some gateway a handshake. A gateway that is cut off
-	// sends them at the pace of a graceful stop. One that is only unsure sends few,
-	// since in a real outage every gateway is unsure and no attempt can succeed.
-	unsureRate  = 200
-	unsureBurst = 1000
-)
+// strandedAfter is longer than a failover. An owner that the store still lists
+// so long after the gateway lost it is one that other gateways can reach.
+const strandedAfter = time.Second
 
 // notifier tells clients why their changes wait, and when to try another gateway.
 type notifier struct {
-	g              *gateway
-	cutOff, unsure *rate.Limiter
+	g *gateway
 	// troubled holds the rooms whose clients may have a notice in force.
 	troubled map[*localRoom]bool
 }
 
-func newNotifier(g *gateway) *notifier {
-	return &notifier{
-		g:        g,
-		cutOff:   rate.NewLimiter(rate.Every(evictionGap), int(2*watchEvery/evictionGap)),
-		unsure:   rate.NewLimiter(unsureRate, unsureBurst),
-		troubled: map[*localRoom]bool{},
-	}
-}
+func newNotifier(g *gateway) *notifier { return &notifier{g: g, troubled: map[*localRoom]bool{}} }
 
 // sweep brings every client's notices up to date.
 func (n *notifier) sweep(now time.Time, s *survey) {
@@ -49,6 +31,8 @@ func (n *notifier) sweep(now time.Time, s *survey) {
 		}
 		return
 	}
+	rations := &n.g.rations
+	rations.refill(now, n.g.clients.count(), len(n.troubled) > 0, n.cutOff())
 	if len(n.troubled) == 0 && n.calm(now, s) {
 		return
 	}
@@ -67,10 +51,19 @@ func (n *notifier) sweep(now time.Time, s *survey) {
 				n.troubled[r] = true
 			}
 			if n.troubled[r] || before[r] {
-				advice.Add(float64(sessions.Notify(now, notice)))
+				advice.Add(float64(sessions.Notify(now, notice, &rations.waitings, &rations.moves)))
 			}
 		})
 	}
+}
+
+func (n *notifier) cutOff() bool {
+	for shard := range n.g.store.Count() {
+		if n.g.health.verdict(shard) == shardCutOff {
+			return true
+		}
+	}
+	return false
 }
 
 // calm reports that no room can be in trouble, which spares a look at each.
@@ -104,10 +97,10 @@ func (n *notifier) assess(now time.Time, r *localRoom, s *survey) session.Notice
 		return session.Notice{}
 	case v == shardCutOff:
 		hearsNobody := s.allLost() && n.g.store.Health(r.shard()) == shards.Unreachable
-		return session.Notice{Wait: outage(v.reason()), Advise: n.cutOff, Evict: cutOffMessage, MayBeDown: !s.vouched[r.shard()] && !hearsNobody}
+		return session.Notice{Wait: outage(v.reason()), Advise: true, Evict: cutOffMessage, MayBeDown: !s.vouched[r.shard()] && !hearsNobody}
 	case v.unsure(), v == shardDown && s.lost() > 0:
 		// The room may have moved to a worker that cannot be heard from here.
-		return session.Notice{Wait: outage(v.reason()), Advise: n.unsure}
+		return session.Notice{Wait: outage(v.reason()), Advise: true}
 	case !available:
 		return session.Notice{Wait: outage(v.reason())}
 	case !n.g.store.Prompt(r.shard()):
@@ -116,7 +109,7 @@ func (n *notifier) assess(now time.Time, r *localRoom, s *survey) session.Notice
 		const why = "the room's last servers failed one after another, so it waits before it gets the next"
 		return session.Notice{Wait: session.Wait{Reason: signalpb.Waiting_REASON_QUARANTINE, Message: why, Until: quarantinedUntil}}
 	case owner.lostFor > strandedAfter && n.g.fleet.listed(id, r.shard()):
-		return session.Notice{Advise: n.unsure}
+		return session.Notice{Advise: true}
 	case linked && owner.lacks(r.shard()):
 		return session.Notice{Wait: outage("the room's worker cannot reach the store")}
 	}

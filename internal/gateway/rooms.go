@@ -79,6 +79,16 @@ func (rs *rooms) acquire(name string) (*localRoom, int, *logpb.Claim) {
 	return r, shard, rs.claim(listed)
 }
 
+// users counts a room's clients on this gateway.
+func (rs *rooms) users(name string) int {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	if r := rs.local[name]; r != nil {
+		return r.users
+	}
+	return 0
+}
+
 func (rs *rooms) release(r *localRoom) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()

@@ -22,9 +22,11 @@ import (
 )
 
 const (
-	// redialAfter is the silence at which a link is given up. TCP's own back-off can
+	// redialAfter is the silence at which a fresh link is tried. TCP's own back-off can
 	// stall one for seconds, and its clients must have their owner within two.
 	redialAfter = 1200 * time.Millisecond
+	// abandonAfter is the silence at which a link is given up, though no other can be had.
+	abandonAfter = 5 * time.Second
 	// greetingWithin is how long a new link may wait for the worker's first keepalive.
 	greetingWithin = 3 * time.Second
 
@@ -49,6 +51,8 @@ type worker struct {
 	who *logpb.Worker
 	// heard is set by each message, and cleared by each inspection.
 	heard atomic.Bool
+	// challenged is set while a fresh link is being tried beside a silent one.
+	challenged atomic.Bool
 	// dialled is closed once the first dial has succeeded or failed.
 	dialled chan struct{}
 	// overdue runs from each question to its answer, and ends the watch's rest.
@@ -114,24 +118,52 @@ func (w *worker) keep(ctx context.Context) {
 
 // serve makes one link and reads it to its end.
 func (w *worker) serve(ctx context.Context) error {
-	conn, err := link.Dial(ctx, w.who.GetAddress(), w.g.credentials.ClientTLS(credentials.Worker))
+	conn, greeting, err := w.dial(ctx)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Close)()
+	return conn.Drive(func() { w.connected(conn, greeting) }, w.receive)
+}
 
-	// A worker opens each link with a keepalive, in which it names itself.
-	var m clusterpb.FromWorker
-	conn.SetReadDeadline(time.Now().Add(greetingWithin))
-	if err := conn.Receive(&m); err != nil {
-		return err
+// dial returns a link, and the keepalive in which the worker has named itself.
+func (w *worker) dial(ctx context.Context) (*link.Conn, *clusterpb.FromWorker, error) {
+	conn, err := link.Dial(ctx, w.who.GetAddress(), w.g.credentials.ClientTLS(credentials.Worker))
+	if err != nil {
+		return nil, nil, err
 	}
-	if m.GetWorker() != w.who.GetId() {
-		return errWrongWorker
+	defer context.AfterFunc(ctx, conn.Close)()
+	greeting := new(clusterpb.FromWorker)
+	conn.SetReadDeadline(time.Now().Add(greetingWithin))
+	err = conn.Receive(greeting)
+	if err == nil && greeting.GetWorker() != w.who.GetId() {
+		err = errWrongWorker
+	}
+	if err != nil {
+		conn.Close()
+		return nil, nil, err
 	}
 	conn.SetReadDeadline(time.Time{})
-	return conn.Drive(func() { w.connected(conn, &m) }, w.receive)
+	return conn, greeting, nil
+}
+
+// challenge closes a silent link if a fresh dial gets an answer first. In a jam the old link's
+// answer is ahead in the queue, and to close it would have all of its sessions attach again.
+func (w *worker) challenge(silent *link.Conn) {
+	began := time.Now()
+	fresh, _, err := w.dial(w.g.ctx)
+	if err == nil {
+		fresh.Close()
+	}
+	if err == nil || turnedAway(err) {
+		time.Sleep(lateAfter) // A worker that wakes answers on both at once.
+		if silent.Quiet() >= time.Since(began) {
+			silent.Close()
+		}
+	}
+	time.Sleep(lastRedial - time.Since(began))
+	w.challenged.Store(false)
 }
 
 func (w *worker) connected(conn *link.Conn, greeting *clusterpb.FromWorker) {
@@ -266,8 +298,10 @@ func (w *worker) inspect(now time.Time, listened time.Duration, witnessed bool) 
 	// Part of a large message counts too.
 	case w.silence.pass(listened, w.heard.Swap(false) || w.conn.Quiet() < listened):
 		w.askLocked()
-	case w.silence.length() >= redialAfter:
+	case w.silence.length() >= abandonAfter:
 		w.conn.Close()
+	case w.silence.length() >= redialAfter && !w.challenged.Swap(true):
+		go w.challenge(w.conn)
 	}
 	w.report(now, witnessed)
 	if w.lostLocked() {

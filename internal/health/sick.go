@@ -30,11 +30,12 @@ func (m *Monitor) diagnose() {
 	fleet := 0
 	usualStall := sync.OnceValue(func() uint32 { return median(m.workers, (*clusterpb.Heartbeat).GetStallMs) })
 	usualStolen := sync.OnceValue(func() float32 { return median(m.workers, (*clusterpb.Heartbeat).GetStolen) })
+	jammed := sync.OnceValue(m.jammed)
 	for _, w := range m.workers {
 		var symptom string
 		if w.Alive() {
 			fleet++
-			symptom = m.symptom(w, usualStall)
+			symptom = m.symptom(w, usualStall, jammed)
 			// Stolen time is only a warning. Mostly it comes in slices that nobody notices, and soon passes (journal/sick-workers.md).
 			if stolen := w.Heartbeat.GetStolen(); stolen >= maxStolen && stolen >= worseFactor*usualStolen() {
 				m.avoid(w, whyStolen, LeastAvoidance)
@@ -79,16 +80,38 @@ func (m *Monitor) canSideline(sick []*Worker, symptoms []string, fleet int) bool
 	return 2*len(sick) < fleet && !mass(unexplained+1, fleet) && m.fleet.CanCarry(Easily, well)
 }
 
-func (m *Monitor) symptom(w *Worker, usualStall func() uint32) string {
+func (m *Monitor) symptom(w *Worker, usualStall func() uint32, jammed func() bool) string {
 	switch {
 	case w.lostPeople >= fewestLostPeople && 2*w.lostPeople > int(w.Heartbeat.GetParticipants())-w.absentPeople && !w.work.BroughtIn():
 		return WhyUnreachable
-	case w.Heartbeat.GetImpaired() && !w.work.BroughtIn():
+	case w.Heartbeat.GetImpaired() && !jammed() && !w.work.BroughtIn():
 		return WhyImpaired
 	case w.Heartbeat.GetStutters() && w.Heartbeat.GetStallMs() >= worseFactor*usualStall():
 		return WhyStutters
 	}
 	return ""
+}
+
+// jammed reports that clients suffer on so many workers that the cause lies between them and the whole fleet.
+// To move their rooms, or only their standbys, would then add to it.
+func (m *Monitor) jammed() bool {
+	var suffering []*Worker
+	fleet := 0
+	for _, w := range m.workers {
+		if !w.Alive() {
+			continue
+		}
+		fleet++
+		if w.Heartbeat.GetSuffering() {
+			suffering = append(suffering, w)
+		}
+	}
+	if !mass(len(suffering), fleet) {
+		return false
+	}
+	apart := slices.ContainsFunc(suffering, func(w *Worker) bool { return !suffering[0].Near(w) })
+	everywhere := !slices.ContainsFunc(m.workers, func(w *Worker) bool { return w.Alive() && !suffering[0].Near(w) })
+	return apart || everywhere && 2*len(suffering) > fleet
 }
 
 // FromClients reports whether a reason for a move rests on how clients fare.

@@ -89,7 +89,7 @@ type member struct {
 	dead, stopping, unlinked bool
 	unreached, impaired      bool
 	stutters, neverLinked    bool
-	shortOfMemory            bool
+	shortOfMemory, suffering bool
 	drainedIn                []uint32
 	stolen                   float32
 	patienceMs, stallMs      uint32
@@ -326,8 +326,8 @@ func (f *fleet) report() {
 	for i, m := range f.members {
 		heartbeat := &clusterpb.Heartbeat{
 			Stopping: m.stopping, Unreached: m.unreached, Impaired: m.impaired, Stutters: m.stutters, Stolen: m.stolen, PatienceMs: m.patienceMs, StallMs: m.stallMs, Capacity: testCapacity,
-			ShortOfMemory: m.shortOfMemory,
-			NeverLinked:   m.neverLinked, DrainedIn: m.drainedIn, HeavyCapacity: m.heavyCapacity,
+			ShortOfMemory: m.shortOfMemory, Suffering: m.suffering,
+			NeverLinked: m.neverLinked, DrainedIn: m.drainedIn, HeavyCapacity: m.heavyCapacity,
 			Observers: uint32(m.observers), Participants: uint32(people[i]), LargeRooms: uint32(large[i]), Load: m.load,
 		}
 		due := m.observers == 0 || f.time.Sub(m.lastBeat) >= health.WatchedHeartbeatEvery

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/health"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -281,4 +282,40 @@ func crashBesideASickWorker(t *testing.T, rooms, size int, cost float32) {
 		}
 		f.run(time.Second)
 	}
+}
+
+func TestAJamInFrontOfEveryWorkerMovesNoRoomAndNoStandby(t *testing.T) {
+	for _, hosts := range []int{1, 4} {
+		f := newFleet(t, 0)
+		for i := range 4 {
+			f.add(func(h *clusterpb.Hello) { h.Host = fmt.Sprint("host-", i%hosts) })
+		}
+		f.run(time.Second)
+		f.populate(40, 10)
+		before := f.standbyChanges
+		for _, m := range f.members[:3] {
+			m.suffering = true
+		}
+		f.members[0].impaired = true // The others have too few people with media to say so.
+		f.run(10 * time.Second)
+		f.expectCalm()
+		if f.standbyChanges != before {
+			t.Errorf("%d standbys changed", f.standbyChanges-before)
+		}
+		f.members[1].suffering, f.members[2].suffering = false, false
+		f.expectWithin(f.emptied(f.members[0]), 0, time.Second)
+	}
+}
+
+func TestTheWorkersOfOneHostAreEmptiedThoughAllTheirClientsSuffer(t *testing.T) {
+	f := newFleet(t, 0)
+	for i := range 6 {
+		f.add(func(h *clusterpb.Hello) { h.Host = fmt.Sprint("host-", i/3) })
+	}
+	f.run(time.Second)
+	f.populate(30, 10)
+	for _, m := range f.members[:3] {
+		m.suffering, m.impaired = true, true
+	}
+	f.expectWithin(f.emptied(f.members[:3]...), 0, time.Second)
 }

@@ -111,7 +111,7 @@ func (h *heart) measure(beat *clusterpb.Heartbeat) {
 // urgent reports whether a heartbeat must go now. While other workers watch this one, most can be skipped.
 func urgent(last, beat *clusterpb.Heartbeat) bool {
 	return beat.Observers == 0 || beat.Observers != last.GetObservers() ||
-		beat.Stopping != last.GetStopping() || beat.Impaired != last.GetImpaired() ||
+		beat.Stopping != last.GetStopping() || beat.Impaired != last.GetImpaired() || beat.Suffering != last.GetSuffering() ||
 		beat.Stutters != last.GetStutters() || beat.NeverLinked != last.GetNeverLinked() || beat.PatienceMs > last.GetPatienceMs()
 }
 
@@ -154,7 +154,8 @@ func (h *heart) firstAvailable(shard int) bool {
 // NextHeartbeat returns a heartbeat without the machine's measurements, and whether a stopping worker may now exit.
 func (w *Worker) NextHeartbeat() (beat *clusterpb.Heartbeat, drained bool) {
 	h, now := &w.heart, w.Now()
-	beat = &clusterpb.Heartbeat{Stopping: w.Stopping.Load(), Rooms: uint32(w.Rooms()), Capacity: h.capacity, HeavyCapacity: h.heavyCapacity, Impaired: w.Plane.Impaired()}
+	beat = &clusterpb.Heartbeat{Stopping: w.Stopping.Load(), Rooms: uint32(w.Rooms()), Capacity: h.capacity, HeavyCapacity: h.heavyCapacity}
+	beat.Impaired, beat.Suffering = w.Plane.Impaired(), w.Plane.Suffering()
 	if !beat.Stopping || beat.Rooms > 0 {
 		h.hadRooms = now
 	}

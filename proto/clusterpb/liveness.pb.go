@@ -45,6 +45,9 @@ type Heartbeat struct {
 	Observers uint32 `protobuf:"varint,10,opt,name=observers,proto3" json:"observers,omitempty"`
 	// Most of its clients have lately suffered loss or queues together, so its own link is the likely cause.
 	Impaired bool `protobuf:"varint,11,opt,name=impaired,proto3" json:"impaired,omitempty"`
+	// Most of its clients have lately suffered, though perhaps too few or too briefly for `impaired`.
+	// If many workers say so, the cause is none of theirs.
+	Suffering bool `protobuf:"varint,22,opt,name=suffering,proto3" json:"suffering,omitempty"`
 	// The next heartbeat on this link comes within this time. If it is 0, that is 200 ms with observers.
 	NextMs uint32 `protobuf:"varint,12,opt,name=next_ms,json=nextMs,proto3" json:"next_ms,omitempty"`
 	// How long the worker may stand still without having failed, by what it has lately seen of its machine.
@@ -160,6 +163,13 @@ func (x *Heartbeat) GetObservers() uint32 {
 func (x *Heartbeat) GetImpaired() bool {
 	if x != nil {
 		return x.Impaired
+	}
+	return false
+}
+
+func (x *Heartbeat) GetSuffering() bool {
+	if x != nil {
+		return x.Suffering
 	}
 	return false
 }
@@ -881,7 +891,7 @@ var File_clusterpb_liveness_proto protoreflect.FileDescriptor
 
 const file_clusterpb_liveness_proto_rawDesc = "" +
 	"\n" +
-	"\x18clusterpb/liveness.proto\x12\x0flantern.cluster\"\xe4\x04\n" +
+	"\x18clusterpb/liveness.proto\x12\x0flantern.cluster\"\x82\x05\n" +
 	"\tHeartbeat\x12\x1a\n" +
 	"\bstopping\x18\x01 \x01(\bR\bstopping\x12\"\n" +
 	"\fparticipants\x18\x02 \x01(\rR\fparticipants\x12\x14\n" +
@@ -893,7 +903,8 @@ const file_clusterpb_liveness_proto_rawDesc = "" +
 	"largeRooms\x12\x1c\n" +
 	"\tobservers\x18\n" +
 	" \x01(\rR\tobservers\x12\x1a\n" +
-	"\bimpaired\x18\v \x01(\bR\bimpaired\x12\x17\n" +
+	"\bimpaired\x18\v \x01(\bR\bimpaired\x12\x1c\n" +
+	"\tsuffering\x18\x16 \x01(\bR\tsuffering\x12\x17\n" +
 	"\anext_ms\x18\f \x01(\rR\x06nextMs\x12\x1f\n" +
 	"\vpatience_ms\x18\r \x01(\rR\n" +
 	"patienceMs\x12\x1a\n" +

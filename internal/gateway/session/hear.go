@@ -105,7 +105,7 @@ func (r *Room) deliver(now time.Time, m *clusterpb.FromWorker, d *clusterpb.Deli
 		s.client.Account(s.epoch, s.position+1, d.GetPosition(), d.GetEvent())
 		s.position = d.GetPosition()
 		if len(d.GetEvent()) > 0 {
-			s.lastEvent = s.position
+			s.lastEvent, s.notices.asking = s.position, false
 		}
 		switch {
 		case len(d.GetEvent()) == 0: // A mere count is not worth a packet, and leaves with the next.

@@ -183,6 +183,7 @@ func (s *Session) Congested() bool { return s.state == live && s.subscription.Fu
 // Attached is still to come, after which the client sends it again.
 func (s *Session) request(m *signalpb.Request) {
 	counter := m.GetCounter()
+	s.notices.asking = true
 	switch {
 	case counter == 0:
 		s.End(Failure(signalpb.Error_CODE_INVALID, "request counters start at 1"))

@@ -19,6 +19,8 @@ const (
 	// An unanswered check is repeated after a round trip and retryMargin, and then after twice as long each time, up to longestRetry.
 	retryMargin, longestRetry = 20 * time.Millisecond, time.Second
 	usualRoundTrip            = 100 * time.Millisecond
+	// Nobody waits for a standby's routine check, and a stall holds up everybody's at once.
+	routineRetry, triesRoutine = 2500 * time.Millisecond, 5
 	// A path that has never answered may be that of a replayed check, so it is sent little.
 	triesUnproven, triesProven = 3, 8
 	maxPairs                   = 8
@@ -177,7 +179,7 @@ func (a *Agent) Tick(now time.Duration, send Send) {
 	for _, p := range a.pairs {
 		switch {
 		case p.due == 0 || now < p.due:
-		case p.tries < triesUnproven || (p.valid || p == a.selected && a.owns()) && p.tries < triesProven:
+		case p.tries < a.triesFor(p):
 			a.check(p, now, send)
 		default:
 			p.valid, p.tries, p.due = false, 0, 0
@@ -186,6 +188,19 @@ func (a *Agent) Tick(now time.Duration, send Send) {
 			}
 		}
 	}
+}
+
+// routine reports that a pair is only being kept alive.
+func (a *Agent) routine(p *pair) bool { return p.valid && p == a.selected && !a.owns() }
+
+func (a *Agent) triesFor(p *pair) int {
+	switch {
+	case a.routine(p):
+		return triesRoutine
+	case p.valid, p == a.selected && a.owns():
+		return triesProven
+	}
+	return triesUnproven
 }
 
 func (a *Agent) choose(p *pair, now time.Duration, send Send) {
@@ -252,6 +267,9 @@ func (a *Agent) check(p *pair, now time.Duration, send Send) {
 		send(p.path, m.Raw) // After a crash, the wait for a lost one would be added to the gap.
 	}
 	p.due = now + min((cmp.Or(a.roundTrip, usualRoundTrip)+retryMargin)<<p.tries, longestRetry+a.roundTrip)
+	if a.routine(p) {
+		p.due = now + routineRetry + a.roundTrip
+	}
 	p.tries++
 }
 

@@ -222,6 +222,15 @@ func TestAStandbyKeepsItsBestPairAliveAndNominatesNothing(t *testing.T) {
 	}
 }
 
+func TestAStandbyRepeatsItsRoutineCheckSeldom(t *testing.T) {
+	b := newBench(t)
+	b.check(1, direct)
+	b.answer(direct)
+	if checks := b.pass(KeepAlive + 3*time.Second); len(checks) != 2 {
+		t.Errorf("a stall of 3 s brought %d checks", len(checks))
+	}
+}
+
 func TestAClientThatClaimsControlIsCheckedBeforeItIsAnswered(t *testing.T) {
 	b := newBench(t)
 	kinds := func() (all []stun.MessageType) {

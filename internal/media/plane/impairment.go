@@ -12,6 +12,8 @@ const (
 	minImpairedPeople, minImpairedRooms = 10, 2
 	// That must outlast the queues that a takeover's keyframes leave on everybody's own link.
 	impairmentPatience = 500 * time.Millisecond
+	// Fewer people, for less time, are enough to show that another worker's trouble is shared.
+	minSufferingPeople, sufferingPatience = 3, impairmentPatience / 2
 	// It counts as impaired for this long afterwards, as video that has been cut back suffers no more.
 	impairmentMemory = 10 * time.Second
 	// Only a try shows whether a full link has room again, and one that fails costs everybody. So the wait doubles, up to this.
@@ -25,6 +27,9 @@ type tally struct{ people, measured, rooms, measuredRooms int32 }
 type impairment struct {
 	// The link counts as impaired until the first, and is known to be full until the second.
 	until, fullUntil instant
+	// Most clients count as suffering until sufferingUntil. They have since sufferingSince, unless that is 0.
+	sufferingUntil instant
+	sufferingSince time.Duration
 	// queueDrops reads the machine's count of sends that found a queue full, and dropped is its last reading.
 	queueDrops func() float64
 	dropped    float64
@@ -45,6 +50,7 @@ func (i *impairment) survey(partitions []*partition, now time.Duration) {
 		all.add(r.suffering, r.measured, part.first)
 	}
 	i.judge(all, now)
+	i.noteSuffering(all, now)
 	if i.since != 0 {
 		i.checkLink(now)
 	}
@@ -98,6 +104,21 @@ func (i *impairment) judge(all tally, now time.Duration) {
 		i.until.set(now + impairmentMemory)
 	}
 }
+
+func (i *impairment) noteSuffering(all tally, now time.Duration) {
+	switch {
+	case all.people < minSufferingPeople || 2*all.people < all.measured:
+		i.sufferingSince = 0
+	case i.sufferingSince == 0:
+		i.sufferingSince = now
+	case now-i.sufferingSince >= sufferingPatience:
+		i.sufferingUntil.set(now + impairmentMemory + impairmentPatience)
+	}
+}
+
+// Suffering reports that most of the worker's clients have lately suffered. It begins before
+// Impaired does, and ends after it. Any goroutine may call it.
+func (p *Plane) Suffering() bool { return p.now() < p.impairment.sufferingUntil.get() }
 
 // Impaired reports that the worker's clients have lately suffered together, so that
 // its own link is the likely cause. Any goroutine may call it.

@@ -486,12 +486,12 @@ export class Call {
         this.session?.hurry();
         break;
       case "stalled":
-        this.session?.idle(stallMs);
+        this.session?.idle({ ms: stallMs });
         this.media?.stalled();
         break;
       case "quiet":
         if (observation.first) this.session?.probe();
-        else if (!this.media?.heard) this.session?.idle();
+        else if (!this.media?.heard) this.session?.idle({ covered: this.media?.covered });
         this.media?.checkReach(observation.first);
         break;
       case "gap": {

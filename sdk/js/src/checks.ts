@@ -1,4 +1,5 @@
 import type { Session } from "./session.js";
+import { leapLastsMs, stallMs } from "./timing.js";
 
 /** How ICE checks of the present route fare. A round trip of 0 is not known. */
 export interface Checks {
@@ -16,6 +17,7 @@ const roundTripStepMs = 20;
  */
 export class CheckReporter {
   #told: Checks = { roundTripMs: 0, unanswered: false };
+  #leaptAt: number | undefined;
 
   constructor(private readonly session: Pick<Session, "send" | "reportAtBeat">) {}
 
@@ -36,8 +38,12 @@ export class CheckReporter {
     const [told, { roundTripMs }] = [this.#told.roundTripMs, checks];
     const changed =
       Math.abs(roundTripMs - told) > Math.max(told / 5, roundTripStepMs) || !told !== !roundTripMs;
+    // In a jam everybody would report a leap, and each report has the whole room told of a poor connection.
+    const leapt = told > 0 && roundTripMs > told + stallMs;
+    this.#leaptAt = leapt ? (this.#leaptAt ?? performance.now()) : undefined;
+    const fleeting = this.#leaptAt !== undefined && performance.now() - this.#leaptAt < leapLastsMs;
     if (checks.unanswered !== this.#told.unanswered) this.tell(checks);
-    else if (changed) {
+    else if (changed && !fleeting) {
       this.#told = checks;
       this.session.reportAtBeat(checks);
     }

@@ -11,6 +11,7 @@ import {
   joinProbes,
   joinProbingMs,
   pongPatience,
+  quickDials,
   settledAfterMs,
   silenceMs,
 } from "./timing.js";
@@ -172,7 +173,9 @@ export class Gateways {
     this.#abandon((each, place) => place > 0 || each.index === index);
     if (!probe) {
       const lastDialMs = this.#lastDialMs ?? (length > 1 ? 0 : assumedDialMs);
-      this.#dialAfter(dialPatienceMs(++this.#run.unanswered, lastDialMs));
+      const patient = this.#current && !this.#current.socket.hurried;
+      this.#run.unanswered = Math.max(this.#run.unanswered + 1, patient ? quickDials : 0);
+      this.#dialAfter(dialPatienceMs(this.#run.unanswered, lastDialMs));
     }
     const url = this.urls[index] ?? "";
     const spelling = Spelling.of(url);

@@ -92,9 +92,14 @@ export class Media {
     return this.peer?.connection.connectionState === "connected" && !this.#reach.lost;
   }
 
-  /** The worker has been heard lately, so no handoff can have been missed. */
+  /** The worker has been heard so lately that no handoff can have been missed, unless a standby would have told of it. */
   get heard(): boolean {
-    return performance.now() - this.#heardAt < idleIntervalMs + reachIntervalMs;
+    return performance.now() - this.#heardAt < idleIntervalMs * (this.covered ? 2 : 1) + reachIntervalMs;
+  }
+
+  /** A standby could nominate the browser with no gateway. */
+  get covered(): boolean {
+    return !!this.peer?.steering.hasStandby;
   }
 
   attached(epoch: bigint, seamless: boolean, resumed: boolean): void {
@@ -230,7 +235,8 @@ export class Media {
     if (!stats || reach !== this.#reach) return;
     const down = astray || ["disconnected", "failed"].includes(peer.connection.connectionState);
     const traffic = readTraffic(stats, peer.route.addresses, down);
-    this.#setLost(reach.judge.lost(traffic, performance.now(), reach.lost ? 0 : this.session.lagMs));
+    const lagSince = (at: number) => (reach.lost ? 0 : this.session.lagSince(at));
+    this.#setLost(reach.judge.lost(traffic, performance.now(), lagSince));
     this.#heardAt = reach.judge.heardAt;
     if (!reach.lost && reach.judge.needsProbe(performance.now())) this.stalled();
     if (!peer.route.relayAddresses.length || peer !== this.peer) return;

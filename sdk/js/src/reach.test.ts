@@ -19,7 +19,7 @@ test("an unanswered check counts as losing the worker", () => {
 test("a check that is only as late as the pongs does not count", () => {
   const [reach, traffic] = [new Reach(), { heard: 10, videoPacketsSent: 0, down: false }];
   reach.lost({ ...traffic, checksSent: 1 }, 0);
-  const lost = (now: number, lagMs: number) => reach.lost({ ...traffic, checksSent: 2 }, now, lagMs);
+  const lost = (now: number, lagMs: number) => reach.lost({ ...traffic, checksSent: 2 }, now, () => lagMs);
   expect([lost(100, 0), lost(1500, 1400), lost(1800, 1400)]).toEqual([false, false, true]);
 });
 

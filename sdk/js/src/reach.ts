@@ -47,8 +47,8 @@ export class Reach {
     return this.#probe.due - now;
   }
 
-  /** `lagMs` is how late pongs are. A queue on the page's own network holds up those as well, and no other worker would cure it. */
-  lost(traffic: Traffic, now: number, lagMs = 0): boolean {
+  /** `lagSince` says how late pongs have been. A queue on the page's own network holds up those as well, and no other worker would cure it. */
+  lost(traffic: Traffic, now: number, lagSince: (at: number) => number = () => 0): boolean {
     const last = this.#last;
     // The counts fall when a restart replaces a pair.
     if (traffic.heard !== last?.heard) this.#last = traffic;
@@ -60,7 +60,8 @@ export class Reach {
       this.#askedAt = asked ? (this.#askedAt ?? now) : undefined;
     }
     if (this.#probe && now >= this.#probe.due) return true;
-    return this.#askedAt !== undefined && now - this.#askedAt >= Math.max(lostAfterMs, lagMs + silenceMs);
+    if (this.#askedAt === undefined || now - this.#askedAt < silenceMs) return false;
+    return now - this.#askedAt >= Math.max(lostAfterMs, lagSince(this.#askedAt) + silenceMs);
   }
 }
 

@@ -144,6 +144,33 @@ test("an idle client probes after the idle interval, and so leaves a silent gate
   expect(Wire.newest.url).toBe("b");
 });
 
+test.each<[string, (session: Session) => unknown]>([
+  [
+    "has a request waiting",
+    (session) => session.request({ case: "leave", value: {} }).decided.catch(() => {}),
+  ],
+  ["is idle, and has a standby", (session) => setTimeout(() => session.idle({ ms: 0, covered: true }), 300)],
+])("a client that %s adds no dial to a stall, and leaves a frozen gateway within 2 s", (_, need) => {
+  const { session } = seat();
+  Wire.dialsMs = Array(100).fill(1e9);
+  need(session);
+  vi.advanceTimersByTime(1400);
+  expect(Wire.newest.url).toBe("a");
+  vi.advanceTimersByTime(200);
+  expect(Wire.newest.url).toBe("b");
+  vi.advanceTimersByTime(2000);
+  expect(100 - Wire.dialsMs.length).toBeLessThanOrEqual(3);
+});
+
+test("a worker is not blamed until a later ping has been answered", () => {
+  const { session } = seat();
+  const askedAt = performance.now();
+  expect(session.lagSince(askedAt)).toBe(Number.POSITIVE_INFINITY);
+  vi.advanceTimersByTime(40);
+  Wire.newest.say({ case: "pong", value: {} });
+  expect(session.lagSince(askedAt)).toBe(40);
+});
+
 test("answered requests spare the routine pings, and a listener still shows that it is there", () => {
   const { session } = seat();
   const pings = () => Wire.newest.heard.filter((each) => (each as { case: string }).case === "ping").length;

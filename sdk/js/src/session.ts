@@ -151,7 +151,7 @@ export class Session {
     // It is the one request that a guest can make. The answer is the end of the session.
     if (change.case === "leave" && !change.value.participant && !this.#attachment && this.#life)
       this.send({ case: "request", value: { counter: pending.counter, change: { kind: change } } });
-    const overdue = setTimeout(() => this.#gateways.socket?.pingUnlessJammed(), silenceMs);
+    const overdue = setTimeout(() => this.#gateways.socket?.pingPatiently(), silenceMs);
     const answered = () => clearTimeout(overdue);
     pending.decided.then(answered, answered);
     return pending;
@@ -203,9 +203,12 @@ export class Session {
     if (this.#requests.open && !this.#gateways.socket?.backlogged) this.send(message);
   }
 
-  /** The least that a round trip to the gateway now takes. */
-  get lagMs(): number {
-    return this.#gateways.socket?.lagMs ?? 0;
+  /** The least that a round trip to the gateway has taken since a time. It is infinite until a ping has shown that. */
+  lagSince(at: number): number {
+    const { socket } = this.#gateways;
+    if (!socket || socket.pongedSince(at)) return socket?.lagMs ?? 0;
+    socket.pingPatiently();
+    return Number.POSITIVE_INFINITY;
   }
 
   /** Checks at once that the gateway still answers, and looks for another if it does not. */
@@ -222,9 +225,9 @@ export class Session {
     if (!this.#over) this.#gateways.hurry();
   }
 
-  /** Probes if the gateway has been unheard for a time. */
-  idle(ms = idleIntervalMs): void {
-    this.#gateways.socket?.pingIdle(ms);
+  /** Probes if the gateway has been unheard for a time. `covered` says that a standby would need no gateway, and that nothing plays. */
+  idle({ ms = idleIntervalMs, covered = false } = {}): void {
+    this.#gateways.socket?.pingIdle(ms, covered);
   }
 
   /** Ends the session without a word to the room or the listener. */

@@ -2,7 +2,7 @@ import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/p
 import type { Checks } from "./checks.js";
 import { LanternError } from "./errors.js";
 import { ClientMessageSchema, type ServerMessage, ServerMessageSchema } from "./gen/signalpb/signal_pb.js";
-import { beatIntervalMs, dialTimeoutMs, keepAliveMs, silenceMs } from "./timing.js";
+import { beatIntervalMs, dialTimeoutMs, idleIntervalMs, keepAliveMs, silenceMs } from "./timing.js";
 
 export type Outgoing = NonNullable<MessageInitShape<typeof ClientMessageSchema>["kind"]>;
 
@@ -62,8 +62,10 @@ export class Socket {
   #spokeAt = this.#askedAt;
   #roundTrip = 0;
   #lastTrip = 0;
-  /** The pong that is due may take a beat. */
-  #patient = false;
+  /** When the last ping that was answered was sent. */
+  #pongedAt = Number.NEGATIVE_INFINITY;
+  /** What the pong that is due may take. */
+  #patienceMs = silenceMs;
   /** The last pong, or else the dial, was late. */
   #slow = false;
 
@@ -123,23 +125,34 @@ export class Socket {
     return Math.max(this.#lastTrip, this.pinged ? performance.now() - this.#askedAt : 0);
   }
 
-  ping(): void {
-    if (this.#pongDue === undefined) this.#ask(false);
-    else if (this.#patient) {
-      this.#patient = false;
+  /** The last ping was for a client that may be missing a handoff, or has yet to be served. */
+  get hurried(): boolean {
+    return this.#patienceMs <= silenceMs;
+  }
+
+  /** Tells whether a ping that left at a time, or later, has been answered. */
+  pongedSince(at: number): boolean {
+    return this.#pongedAt >= at;
+  }
+
+  ping(patienceMs = silenceMs): void {
+    if (this.#pongDue === undefined) this.#ask(patienceMs);
+    else if (patienceMs < this.#patienceMs) {
+      this.#patienceMs = patienceMs;
       if (!this.silent) this.#awaitPong();
     }
   }
 
-  /** For a request that is overdue. Leaving a jam would throw away what is on its way, and add to the jam. */
-  pingUnlessJammed(): void {
-    if (!this.#slow) this.ping();
-    else if (this.#pongDue === undefined) this.#ask(true);
+  /** For when no media waits. Leaving a jam would throw away what is on its way, and add to the jam. */
+  pingPatiently(): void {
+    this.ping(this.#slow ? beatIntervalMs : idleIntervalMs);
   }
 
   /** For while the worker is unheard: nothing else would show that news of a handoff cannot get through. */
-  pingIdle(unheardMs: number): void {
-    if (performance.now() - this.#heardAt >= unheardMs) this.ping();
+  pingIdle(unheardMs: number, patiently: boolean): void {
+    if (performance.now() - this.#heardAt < unheardMs) return;
+    if (patiently) this.pingPatiently();
+    else this.ping();
   }
 
   /** Ends the connection. The listener hears no more. */
@@ -159,16 +172,16 @@ export class Socket {
     const wantsPong = this.checks || (this.#slow && this.#pongDue === undefined);
     const since = wantsPong ? Math.min(this.#heardAt, this.#askedAt) : this.#heardAt;
     const wait = Math.min(since + beatIntervalMs, this.#spokeAt + keepAliveMs) - performance.now();
-    if (wait <= 0) this.#ask(true);
+    if (wait <= 0) this.#ask(beatIntervalMs);
     this.#pinger = setTimeout(() => this.#beat(), wait > 0 ? Math.ceil(wait) : beatIntervalMs);
   }
 
-  #ask(patient: boolean): void {
+  #ask(patienceMs: number): void {
     if (!this.#socket) return;
     this.send({ case: "ping", value: { checks: this.checks } });
     this.checks = undefined;
     if (this.#pongDue !== undefined) return;
-    [this.#askedAt, this.#patient] = [performance.now(), patient];
+    [this.#askedAt, this.#patienceMs] = [performance.now(), patienceMs];
     this.#awaitPong();
   }
 
@@ -176,7 +189,7 @@ export class Socket {
     const overdue = () => {
       this.#pongDue = setTimeout(() => this.#setSilent(true), queuedPongMs);
     };
-    const patienceMs = Math.max(silenceMs * this.patience, this.#patient ? beatIntervalMs : 0);
+    const patienceMs = Math.max(silenceMs * this.patience, this.#patienceMs);
     clearTimeout(this.#pongDue);
     this.#pongDue = setTimeout(overdue, patienceMs + 2 * this.#roundTrip);
   }
@@ -187,7 +200,7 @@ export class Socket {
     if (this.#pongDue !== undefined && pong) {
       clearTimeout(this.#pongDue);
       this.#pongDue = undefined;
-      this.#lastTrip = performance.now() - this.#askedAt;
+      [this.#lastTrip, this.#pongedAt] = [performance.now() - this.#askedAt, this.#askedAt];
       this.#slow = this.#lastTrip > silenceMs;
       // A slow answer lengthens the next wait, so a busy gateway is not sent more dials.
       this.#roundTrip += (Math.min(this.#lastTrip, beatIntervalMs) - this.#roundTrip) / 4;

@@ -64,6 +64,12 @@ export class Steering {
     return !this.#libwebrtc && earlier > 0 && all >= mostAllocations;
   }
 
+  /** The browser has been given a standby, which can nominate it with no signalling. */
+  get hasStandby(): boolean {
+    const route = this.peer.route();
+    return !!this.#checklist && route.standby !== 0n && !this.#checklist.lacksStandby(route);
+  }
+
   /** Call it each time that the connection comes up. */
   connected(): void {
     this.#libwebrtc ||= isLibwebrtc(this.connection);

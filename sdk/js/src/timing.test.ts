@@ -21,6 +21,7 @@ test("the timeouts are those of the protocol", () => {
     Settled: timing.settledAfterMs,
     Lost: timing.lostAfterMs,
     "Probe margin": timing.probeMarginMs,
+    Leap: timing.leapLastsMs,
     "Longest gap": timing.longestGapMs,
   });
 });

@@ -22,6 +22,8 @@ export const lastBackoffMs = 2000;
 export const lostAfterMs = 600;
 /** A probe's packets may come this much later than the route that tells of them. */
 export const probeMarginMs = 120;
+/** How long a round trip must have been over a stall longer than it was, before that is reported. */
+export const leapLastsMs = 8000;
 /** How long after a handoff a stream is still waited for. */
 export const longestGapMs = 30_000;
 
@@ -35,12 +37,12 @@ export function backoffMs(failures: number, hintMs = 0): number {
   return Math.max(half, hintMs) + Math.random() * Math.max(half, hintMs / 2);
 }
 
-/**
- * How long the newest of a number of unanswered dials has before another starts. The first three are
- * quick, since a load balancer may pick the same silent gateway again.
- */
+/** A client that is in a hurry makes so many dials with no back-off, since a load balancer may pick the same silent gateway again. */
+export const quickDials = 3;
+
+/** How long the newest of a number of unanswered dials has before another starts. */
 export function dialPatienceMs(unanswered: number, lastDialMs: number): number {
-  const wait = (silenceMs + 2 * lastDialMs) * 2 ** Math.max(unanswered - 3, 0);
+  const wait = (silenceMs + 2 * lastDialMs) * 2 ** Math.max(unanswered - quickDials, 0);
   return Math.min(wait * (1 + Math.random() / 4), dialTimeoutMs);
 }
 
