@@ -86,6 +86,7 @@ func (a *Association) Receive(now time.Time, packet []byte) error {
 			return err
 		}
 	}
+	a.in.keepPace(&a.packets)
 	return nil
 }
 

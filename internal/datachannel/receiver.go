@@ -38,6 +38,8 @@ type receiver struct {
 	since      time.Time
 	urgent     bool
 	advertised int
+	// fragments says that some of those chunks were parts of a larger message, whose start no successor could have again.
+	fragments bool
 }
 
 // has reports whether a chunk has come before.
@@ -54,6 +56,7 @@ func (r *receiver) add(now time.Time, c *chunk) {
 		r.since = now
 	}
 	r.unacked++
+	r.fragments = r.fragments || c.Flags&flagsWhole != flagsWhole
 	r.early[c.Tsn], r.bytes = c, r.bytes+cost(c)
 	r.advance()
 }
@@ -143,7 +146,21 @@ func (r *receiver) acknowledge(now time.Time, safe bool, out *packer) {
 	if r.unacked > 0 {
 		due = waited || safe && len(r.whole) == 0
 	}
-	if r.seeking || !due {
+	if due {
+		r.sack(out)
+	}
+}
+
+// keepPace acknowledges every second chunk of a large message at once. Chromium sends at most four packets for each SACK.
+func (r *receiver) keepPace(out *packer) {
+	if r.fragments && r.unacked >= 2 {
+		r.sack(out)
+		out.flush()
+	}
+}
+
+func (r *receiver) sack(out *packer) {
+	if r.seeking {
 		return
 	}
 	var gaps []uint32
@@ -155,6 +172,6 @@ func (r *receiver) acknowledge(now time.Time, safe bool, out *packer) {
 			gaps = append(gaps, offset<<16|offset)
 		}
 	}
-	r.unacked, r.urgent, r.advertised = 0, false, r.free()
+	r.unacked, r.urgent, r.fragments, r.advertised = 0, false, false, r.free()
 	out.add(typeSack, 0, words(r.received, uint32(r.advertised), uint32(len(gaps))<<16), words(gaps...))
 }

@@ -252,7 +252,7 @@ func (c *call) resume(sock *socket, h *hello) {
 	if client := c.hello.GetClient(); client != nil {
 		client.Network = h.GetClient().GetNetwork()
 	}
-	c.messages.resumed, c.mute = time.Now(), 0
+	c.messages.repeats, c.mute = time.Now().Add(repeatWait), 0
 	if c.hello.settles() {
 		c.settled = time.Now().Add(settleTime)
 	}

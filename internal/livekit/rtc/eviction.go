@@ -74,7 +74,9 @@ func (c *call) sendAwayIfEmpty(waited time.Duration) bool {
 	overdue := waited > EvictionPatience || movable && waited > emptyWait
 	quiet := silence > longQuiet || (movable || waited > choosyFor) && silence > shortQuiet
 	c.deliveries.withholding = c.deliveries.withholding || quiet || overdue
-	if empty := quiet && len(c.deliveries.sent) == 0; !empty && !overdue {
+	// livekit-client joins again if it must resume with an offer open.
+	negotiating := movable && c.negotiator.awaited != 0
+	if empty := quiet && len(c.deliveries.sent) == 0 && !negotiating; !empty && !overdue {
 		return false
 	}
 	c.save()

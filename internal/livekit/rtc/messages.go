@@ -21,6 +21,8 @@ const (
 	gapTicks = 2 * pingTimeout
 	// repeatWait is how long after a resume it may take to send those.
 	repeatWait = gapTicks * tick
+	// crashWait takes its place after a crash, for each of the client's connections. Most gaps are then packets that no SDK has any more.
+	crashWait = 2 * time.Second
 )
 
 // messages carries packets from the client's data channels to the room.
@@ -31,8 +33,8 @@ type messages struct {
 	order  sequencer
 	// gap counts the ticks for which order has waited for a packet.
 	gap int
-	// resumed is when the client last did, and busy when a reliable packet of its was last in hand.
-	resumed, busy time.Time
+	// repeats is until when the client may still repeat packets, and busy is when a reliable one was last in hand.
+	repeats, busy time.Time
 	// paused is until when the client is over its rate.
 	paused time.Time
 	// inherited has the packets that an earlier gateway had acknowledged. Nothing is asked for while that one's requests may yet commit.
@@ -225,9 +227,16 @@ func (ms *messages) tick() {
 // heard takes any sign of life on the socket. Such a client is not trying to resume, so a number
 // that it has skipped will never come. livekit-client spends one on a packet that it finds too large.
 func (ms *messages) heard() {
-	if time.Since(ms.resumed) > repeatWait {
+	if time.Now().After(ms.repeats) {
 		ms.skipGaps()
 	}
+}
+
+// afterCrash follows the resume of a call that its last gateway has not handed over.
+func (ms *messages) afterCrash() {
+	wait := crashWait * time.Duration(len(ms.from))
+	ms.repeats = time.Now().Add(wait)
+	ms.after(wait+time.Millisecond, ms.heard)
 }
 
 func (ms *messages) skipGaps() { ms.enqueue(ms.order.skip()...) }

@@ -228,6 +228,9 @@ func (t *takeover) begin(sock *socket) {
 	})
 	c.after(syncWait, func() { c.subscriptions.placed, c.subscriptions.changed = nil, true })
 	c.resume(sock, t.hello)
+	if t.handover == nil {
+		c.messages.afterCrash()
+	}
 }
 
 // replay takes what the sessions have brought so far. The roster already shows the earlier events.

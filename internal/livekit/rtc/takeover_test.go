@@ -200,3 +200,21 @@ func TestACallOutlastsItsSocketWhileItsChannelsAnswer(t *testing.T) {
 		}
 	})
 }
+
+func TestAPacketThatACrashHasLostHoldsLaterOnesUpOnlyBriefly(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.sends("a")
+		b.roomSays(`feed{events{actor:3 counter:1 message{data:"a" sequence:1}}}`)
+		b.save()
+		claims := b.lastToken()
+		b.sends("b")
+		b.pass(time.Second) // It is acknowledged, and never commits.
+		next := b.resumesElsewhere(claims, func(next *bench) { next.recalls("") })
+		next.commit()
+		next.sends("cd")
+		next.pass(crashWait + 100*time.Millisecond)
+		if got := next.commitMessages(); got != "cd" {
+			t.Errorf("the successor commits %q", got)
+		}
+	})
+}
