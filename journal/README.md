@@ -97,6 +97,7 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 - [A key for each customer](app-keys.md)
 - [Counting bytes through crashes](usage.md)
 - [Backups](backups.md)
+- [Drains with a deadline, and piles of rooms](deadlines.md)
 - [Roles, the waiting room and hidden participants](roles.md)
 - [Quality, one person's story, and recording](support.md)
 - [Recording: finding a recorder, fencing a woken one, and keeping sound in step](recording.md)

@@ -83,7 +83,10 @@ func (d *drill) eventually(what string, condition func() bool) {
 	d.Helper()
 	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			d.Fatalf("still waiting until %s (the listener's state: %v)", what, d.listener.Err())
+			if d.listener != nil {
+				d.Log("the listener's state:", d.listener.Err())
+			}
+			d.Fatal("still waiting until", what)
 		}
 	}
 }

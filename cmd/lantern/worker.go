@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/livekit/hooks"
@@ -28,11 +29,12 @@ type workerCommand struct {
 	Advertise   string `placeholder:"HOST:PORT" help:"The address that they dial, if it is not --listen."`
 	Ops         string `placeholder:"HOST:PORT" help:"Where to serve /livez, /readyz, /metrics and profiles."`
 
-	Media          mediaAddress `required:"" placeholder:"[IP]:PORT" help:"The UDP port for media. With no IP, every address of the families in --media-advertise."`
-	MediaAdvertise []netip.Addr `placeholder:"IP" help:"The addresses that clients send media to, if they are not that of --media."`
-	Loops          int          `placeholder:"N" help:"The most cores that forward media at once. The default is all of them."`
-	Bandwidth      float64      `placeholder:"MBIT/S" help:"The media that this worker may send, and receive. Admission keeps some spare. By default there is no limit."`
-	Capacity       uint16       `default:"5000" help:"Seats for placing rooms. A call that is running may grow past them, until the load is too high."`
+	Media          mediaAddress  `required:"" placeholder:"[IP]:PORT" help:"The UDP port for media. With no IP, every address of the families in --media-advertise."`
+	MediaAdvertise []netip.Addr  `placeholder:"IP" help:"The addresses that clients send media to, if they are not that of --media."`
+	Loops          int           `placeholder:"N" help:"The most cores that forward media at once. The default is all of them."`
+	Bandwidth      float64       `placeholder:"MBIT/S" help:"The media that this worker may send, and receive. Admission keeps some spare. By default there is no limit."`
+	Capacity       uint16        `default:"5000" help:"Seats for placing rooms. A call that is running may grow past them, until the load is too high."`
+	StopDeadline   time.Duration `placeholder:"DURATION" help:"How long after SIGTERM this worker is killed, as on a spot machine. Its drain then speeds up to end in time."`
 
 	Relay           []announce.Pool `sep:";" and:"relay" placeholder:"IP:PORT=HOST:PORT,..." help:"A public address of relays, and the --listen of each relay behind it. Give every worker the same."`
 	RelaySecretFile string          `and:"relay" placeholder:"FILE" help:"Holds the secret that workers share with the relays."`
@@ -125,6 +127,7 @@ func (c *workerCommand) Run(ctx context.Context) (err error) {
 	cfg := worker.Config{
 		Name: c.Name, Host: c.Host, Zone: c.Zone, Build: ops.Version(), Listen: c.Listen, Advertise: c.Advertise, Ops: c.Ops,
 		Media: c.Media.bind(c.MediaAdvertise), MediaAdvertise: c.MediaAdvertise, Loops: c.Loops, Capacity: int(c.Capacity), Bandwidth: c.Bandwidth * 1e6,
+		StopDeadline: c.StopDeadline,
 	}
 	if cfg.Loops == 0 {
 		cfg.Loops = runtime.GOMAXPROCS(0)

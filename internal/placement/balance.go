@@ -45,7 +45,7 @@ func (p *Placer) balance() {
 			lightest = emptiest
 		}
 		fit := w.serving() && w.Reachable() && !w.Sidelined()
-		w.heavy.Track(p.now, fit && lightest != nil && p.heavy(w.fill(need{}), lightest.fill(lightest.boundElsewhere())))
+		w.heavy.Track(p.now, fit && lightest != nil && p.heavy(w, lightest))
 		if !fit || !w.standbyPace.idle(p.now) {
 			continue
 		}
@@ -67,9 +67,11 @@ func (p *Placer) unfitForBalance(w *worker, desperate bool) float64 {
 	return 0
 }
 
-func (p *Placer) heavy(fill, lightest float64) bool {
-	return fill >= hotFill && fill-lightest >= hotGap ||
-		fill >= warmFill && lightest < fill/2 && p.now.Sub(p.lastDrain) > reversalTime
+func (p *Placer) heavy(w, other *worker) bool {
+	fill, lightest := w.fill(need{}), other.fill(other.boundElsewhere())
+	isHot := fill >= hotFill && fill-lightest >= hotGap
+	isWarm := fill >= warmFill && lightest < fill/2 && p.now.Sub(p.lastDrain) > reversalTime
+	return isHot || isWarm || w.spreads(p.now, fill, lightest)
 }
 
 // shed moves one room that narrows the gap to the lightest worker, and cannot reverse it.
@@ -87,6 +89,7 @@ func (p *Placer) shed(from, lightest *worker, desperate bool) {
 	}
 	if to := p.destination(r, func(w *worker) float64 { return p.unfitForBalance(w, desperate) }); to != nil && to.fits(r.seats()) && narrows(r, to) {
 		from.shedAt, r.balancedAt = p.now, p.now
+		from.passOn(&to.pile)
 		p.bind(r, to, WhyBalance)
 	}
 }

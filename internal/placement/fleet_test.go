@@ -83,7 +83,9 @@ type standby struct {
 }
 
 type member struct {
-	hello *clusterpb.Hello
+	// killedAt is the deadline of one that is stopping, if it has any.
+	killedAt time.Time
+	hello    *clusterpb.Hello
 	// unheard says which observers get no heartbeats.
 	unheard                  [3]bool
 	dead, stopping, unlinked bool
@@ -329,6 +331,9 @@ func (f *fleet) report() {
 			ShortOfMemory: m.shortOfMemory, Suffering: m.suffering,
 			NeverLinked: m.neverLinked, DrainedIn: m.drainedIn, HeavyCapacity: m.heavyCapacity,
 			Observers: uint32(m.observers), Participants: uint32(people[i]), LargeRooms: uint32(large[i]), Load: m.load,
+		}
+		if !m.killedAt.IsZero() {
+			heartbeat.StopWithinMs = uint32(max(m.killedAt.Sub(f.time).Milliseconds(), 1))
 		}
 		due := m.observers == 0 || f.time.Sub(m.lastBeat) >= health.WatchedHeartbeatEvery
 		if due && !m.unheard[0] {

@@ -52,9 +52,9 @@ func (p *Placer) occupy(r *room, to *worker) {
 	if !r.owner.Sidelined() { // A sick worker harms the media more than haste does.
 		leave, arrive = max(leave, mediaTime(r, r.owner)), max(arrive, mediaTime(r, to))
 	}
-	r.owner.pace.spend(p.now, leave)
-	to.pace.spend(p.now, arrive)
-	p.pace.spend(p.now, p.shardTime(r))
+	r.owner.pace.spend(p.now, r.owner.hastened(leave))
+	to.pace.spend(p.now, r.owner.hastened(arrive))
+	p.pace.spend(p.now, r.owner.hastened(p.shardTime(r)))
 	var neighbours []*worker
 	for _, w := range p.workers {
 		if w.Alive() && health.SameHost(&w.Observation, &to.Observation) {
@@ -62,7 +62,7 @@ func (p *Placer) occupy(r *room, to *worker) {
 		}
 	}
 	for _, w := range neighbours {
-		w.hostPace.spend(p.now, signallingTime(r)*hostShare/time.Duration(max(len(neighbours), hostShare)))
+		w.hostPace.spend(p.now, r.owner.hastened(signallingTime(r)*hostShare/time.Duration(max(len(neighbours), hostShare))))
 	}
 }
 

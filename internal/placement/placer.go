@@ -329,6 +329,9 @@ func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) 
 	if health.FromClients(why) {
 		r.troubledAt = p.now
 	}
+	if cause == logpb.Claim_CAUSE_FAILED {
+		to.noteTakeover(p.now)
+	}
 	r.previous = r.owner
 	if to == r.standby {
 		p.setStandby(r, nil)

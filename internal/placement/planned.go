@@ -46,6 +46,7 @@ func (p *Placer) drain() {
 			p.beginTrial(w)
 		case w.draining():
 			p.lastDrain, why = p.now, WhyDrain
+			p.heedDeadline(w)
 			p.evacuate(w, why, func(*room) bool { return true })
 		case w.Sidelined():
 			why = w.WhySidelined()
@@ -68,7 +69,7 @@ func (p *Placer) evacuate(from *worker, why string, chosen func(*room) bool) {
 	}
 	// One room that nobody can take stands for all with its needs, and the others still go.
 	stuck := map[needs]bool{}
-	for _, r := range p.settled(from, settleTime, func(r *room) bool { return r.why != why && chosen(r) }) {
+	for _, r := range p.settled(from, from.canWait(p.now, settleTime), func(r *room) bool { return r.why != why && chosen(r) }) {
 		if stuck[r.needs()] {
 			continue
 		}
@@ -192,7 +193,7 @@ func (w *worker) boundElsewhere() need { return w.bound.times(float64(w.shards()
 func (p *Placer) bind(r *room, to *worker, why string) {
 	p.change(r, func() { r.next, r.why = to, why })
 	if !r.Ended && p.setStandby(r, to) {
-		r.owner.standbyPace.spend(p.now, signallingTime(r))
+		r.owner.standbyPace.spend(p.now, r.owner.hastened(signallingTime(r)))
 	}
 }
 
@@ -225,5 +226,5 @@ func (p *Placer) handOver(from *worker, why string) {
 
 // awaitsClients reports whether a room's clients may still be checking their path to its destination. Those on a sick worker do not wait for that.
 func (p *Placer) awaitsClients(r *room) bool {
-	return r.Participants > 0 && !r.owner.Sidelined() && p.now.Sub(r.standbySince) < standbyLead
+	return r.Participants > 0 && !r.owner.Sidelined() && p.now.Sub(r.standbySince) < r.owner.canWait(p.now, standbyLead)
 }

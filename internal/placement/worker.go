@@ -17,6 +17,8 @@ type worker struct {
 	served bool
 	// drained is an operator's word on this process, and cordoned on its name.
 	drained, cordoned bool
+	deadline
+	pile
 	// prepared means that its rooms have been preloaded for its present silence.
 	prepared bool
 	// countedCrashes is what its death was held to prove.

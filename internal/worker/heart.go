@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/actor"
@@ -40,7 +41,9 @@ type heart struct {
 	pinged, stirred chan struct{}
 	// These are when the worker last had any, or was not stopping.
 	hadCalls, hadMeetings, hadRooms time.Duration
-	progress                        ops.Progress
+	// killedAt is 0 unless the worker is stopping, and has a deadline.
+	killedAt atomic.Int64
+	progress ops.Progress
 }
 
 // run beats until the worker has drained.
@@ -156,6 +159,9 @@ func (w *Worker) NextHeartbeat() (beat *clusterpb.Heartbeat, drained bool) {
 	h, now := &w.heart, w.Now()
 	beat = &clusterpb.Heartbeat{Stopping: w.Stopping.Load(), Rooms: uint32(w.Rooms()), Capacity: h.capacity, HeavyCapacity: h.heavyCapacity}
 	beat.Impaired, beat.Suffering = w.Plane.Impaired(), w.Plane.Suffering()
+	if at := time.Duration(h.killedAt.Load()); at != 0 {
+		beat.StopWithinMs = uint32(max((at - now).Milliseconds(), 1))
+	}
 	if !beat.Stopping || beat.Rooms > 0 {
 		h.hadRooms = now
 	}

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/credentials"
@@ -47,7 +48,9 @@ type Config struct {
 	Capacity int
 	// Bandwidth is the bits a second that the worker may use each way, or 0 for no limit.
 	Bandwidth float64
-	Ops       string
+	// StopDeadline is how long after it is told to stop the worker will be killed, or 0.
+	StopDeadline time.Duration
+	Ops          string
 	// Webhooks may be nil.
 	Webhooks *webhook.Sender
 }
@@ -137,6 +140,9 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	slog.Info("worker started", "name", cfg.Name, "address", self.Address, "media", w.Plane.Addresses(), "loops", cfg.Loops)
 	defer context.AfterFunc(ctx, func() {
+		if cfg.StopDeadline > 0 {
+			heart.killedAt.Store(int64(w.Now() + cfg.StopDeadline))
+		}
 		w.Stopping.Store(true)
 		actor.Signal(heart.stirred)
 	})()

@@ -30,6 +30,8 @@ type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The worker was told to stop, and exits once it has no rooms.
 	Stopping bool `protobuf:"varint,1,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	// With stopping: how soon it will be killed, at least 1. It is 0 if there is no such deadline.
+	StopWithinMs uint32 `protobuf:"varint,700,opt,name=stop_within_ms,json=stopWithinMs,proto3" json:"stop_within_ms,omitempty"`
 	// Over all shards.
 	Participants uint32 `protobuf:"varint,2,opt,name=participants,proto3" json:"participants,omitempty"`
 	Rooms        uint32 `protobuf:"varint,3,opt,name=rooms,proto3" json:"rooms,omitempty"`
@@ -109,6 +111,13 @@ func (x *Heartbeat) GetStopping() bool {
 		return x.Stopping
 	}
 	return false
+}
+
+func (x *Heartbeat) GetStopWithinMs() uint32 {
+	if x != nil {
+		return x.StopWithinMs
+	}
+	return 0
 }
 
 func (x *Heartbeat) GetParticipants() uint32 {
@@ -891,9 +900,10 @@ var File_clusterpb_liveness_proto protoreflect.FileDescriptor
 
 const file_clusterpb_liveness_proto_rawDesc = "" +
 	"\n" +
-	"\x18clusterpb/liveness.proto\x12\x0flantern.cluster\"\x82\x05\n" +
+	"\x18clusterpb/liveness.proto\x12\x0flantern.cluster\"\xa9\x05\n" +
 	"\tHeartbeat\x12\x1a\n" +
-	"\bstopping\x18\x01 \x01(\bR\bstopping\x12\"\n" +
+	"\bstopping\x18\x01 \x01(\bR\bstopping\x12%\n" +
+	"\x0estop_within_ms\x18\xbc\x05 \x01(\rR\fstopWithinMs\x12\"\n" +
 	"\fparticipants\x18\x02 \x01(\rR\fparticipants\x12\x14\n" +
 	"\x05rooms\x18\x03 \x01(\rR\x05rooms\x12\x12\n" +
 	"\x04load\x18\x04 \x01(\x02R\x04load\x12\x1a\n" +
