@@ -38,7 +38,10 @@ A model read the design before it was built.
 - A restore of the wrong, older file blocked the right one.
 - Counts alone would have let an operator believe that the locks were back, so the command names the rooms that it has left.
 
-Left as they are: a second era within the 7 days makes the shard forget that it began empty, and a shard that is founded again with a clock that is slower than the backup's age takes a new log for one that outlived the loss. Both leave rooms out, and say so. Only the first is mended by `--missing`.
+A second era within the 7 days makes the shard forget that it began empty. The restore then names the rooms that it has left out, and `--missing` brings them back.
+
+**Bug 2513.** We told a log that had outlived the loss by its having begun before the backup, although the review had warned of that. With new store machines whose clocks were 40 s slow, the same model saw 32 of 44 locks and all 52 removals left out as "newer".
+A backup now names each log, and only that same log keeps its own removals. No time is compared. `TestABackupsRemovalsHoldInAnyLogButTheirOwn` failed with the old rule.
 
 ## Cost
 

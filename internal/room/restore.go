@@ -20,15 +20,19 @@ func (s *State) RemovalsInForce(now time.Duration) (all []*logpb.Removal) {
 	return all
 }
 
+// LogID tells the log from others of its name. It lasts through new eras.
+func (s *State) LogID() int64 { return s.history().GetSinceUs() }
+
 // restore returns the entries that give a log a backup's saved settings or its removals, where the log has nothing newer.
 func (s *State) restore(command *clusterpb.Command) (entries []*logpb.Entry) {
 	m, refusal := command.Restore, refuse(signalpb.Error_CODE_CONFLICT, "the room has newer state than the backup")
-	switch began := s.history().GetSinceUs(); {
+	switch {
 	case s.Version() < version.Backups:
 		refusal = TooNew("a backup can be restored")
-	case began != 0 && began < m.TakenUs: //mutant:restore-spares-old-log
 	case m.Saved != nil:
 		entries = s.restoreSaved(m.Saved)
+	// That log has outlived the loss, so any removal that it lacks has been lifted.
+	case m.LogId == s.LogID(): //mutant:restore-spares-old-log
 	default:
 		entries = s.restoreRemovals(m.Removals)
 	}
@@ -39,18 +43,18 @@ func (s *State) restore(command *clusterpb.Command) (entries []*logpb.Entry) {
 	return entries
 }
 
-// restoreSaved also gives the settings to a meeting that a join has begun without them, unless somebody has set that one's own.
-func (s *State) restoreSaved(saved *logpb.Saved) []*logpb.Entry {
+// restoreSaved also gives a meeting that has begun without the settings whichever of them nobody has set for it.
+func (s *State) restoreSaved(saved *logpb.Saved) (entries []*logpb.Entry) {
 	if s.saved != nil {
 		return nil
 	}
-	saving := &logpb.Saving{Saved: settingsOnly(saved)}
-	if s.Ended() || s.history().GetConfigured() != nil {
-		return []*logpb.Entry{{Saving: saving}}
+	if !s.Ended() && s.Policy() == nil {
+		entries = append(entries, &logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Policy{Policy: changedPolicy(nil, saved.Policy)}}})
 	}
-	policy := &signalpb.Event{Kind: &signalpb.Event_Policy{Policy: changedPolicy(s.Policy(), saved.Policy)}}
-	metadata := &signalpb.Event{Kind: &signalpb.Event_Metadata{Metadata: &signalpb.Metadata{Value: saved.Metadata}}}
-	return []*logpb.Entry{{Event: policy}, {Event: metadata, Saving: saving}}
+	if !s.Ended() && s.metadata == "" {
+		entries = append(entries, &logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Metadata{Metadata: &signalpb.Metadata{Value: saved.Metadata}}}})
+	}
+	return append(entries, &logpb.Entry{Saving: &logpb.Saving{Saved: settingsOnly(saved)}})
 }
 
 // restoreRemovals also puts out anybody who has got in with a token that one of them bars.

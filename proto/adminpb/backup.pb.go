@@ -154,7 +154,9 @@ type BackupRoom struct {
 	// Without its name.
 	Saved *SavedRoom `protobuf:"bytes,2,opt,name=saved,proto3" json:"saved,omitempty"`
 	// Each is an encoded lantern.log.Removal.
-	Removals      [][]byte `protobuf:"bytes,3,rep,name=removals,proto3" json:"removals,omitempty"`
+	Removals [][]byte `protobuf:"bytes,3,rep,name=removals,proto3" json:"removals,omitempty"`
+	// With removals: tells their log from a later one of its name.
+	LogId         int64 `protobuf:"varint,4,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +210,13 @@ func (x *BackupRoom) GetRemovals() [][]byte {
 		return x.Removals
 	}
 	return nil
+}
+
+func (x *BackupRoom) GetLogId() int64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
 }
 
 type Restore struct {
@@ -471,12 +480,13 @@ const file_adminpb_backup_proto_rawDesc = "" +
 	"\fBackupSource\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\rR\x03era\x120\n" +
-	"\x05taken\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\"l\n" +
+	"\x05taken\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\"\x83\x01\n" +
 	"\n" +
 	"BackupRoom\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x05saved\x18\x02 \x01(\v2\x18.lantern.admin.SavedRoomR\x05saved\x12\x1a\n" +
-	"\bremovals\x18\x03 \x03(\fR\bremovals\"\x89\x01\n" +
+	"\bremovals\x18\x03 \x03(\fR\bremovals\x12\x15\n" +
+	"\x06log_id\x18\x04 \x01(\x03R\x05logId\"\x89\x01\n" +
 	"\aRestore\x123\n" +
 	"\x06source\x18\x01 \x01(\v2\x1b.lantern.admin.BackupSourceR\x06source\x12/\n" +
 	"\x05rooms\x18\x02 \x03(\v2\x19.lantern.admin.BackupRoomR\x05rooms\x12\x18\n" +

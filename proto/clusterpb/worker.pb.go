@@ -2114,10 +2114,11 @@ func (x *Command) GetArrived() *logpb.Movers {
 
 // RestoreLog has either a backup's saved settings for a room, or some of its removals.
 type RestoreLog struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TakenUs       int64                  `protobuf:"varint,1,opt,name=taken_us,json=takenUs,proto3" json:"taken_us,omitempty"`
-	Saved         *logpb.Saved           `protobuf:"bytes,2,opt,name=saved,proto3" json:"saved,omitempty"`
-	Removals      []*logpb.Removal       `protobuf:"bytes,3,rep,name=removals,proto3" json:"removals,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in admin.BackupRoom.
+	LogId         int64            `protobuf:"varint,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	Saved         *logpb.Saved     `protobuf:"bytes,2,opt,name=saved,proto3" json:"saved,omitempty"`
+	Removals      []*logpb.Removal `protobuf:"bytes,3,rep,name=removals,proto3" json:"removals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2152,9 +2153,9 @@ func (*RestoreLog) Descriptor() ([]byte, []int) {
 	return file_clusterpb_worker_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *RestoreLog) GetTakenUs() int64 {
+func (x *RestoreLog) GetLogId() int64 {
 	if x != nil {
-		return x.TakenUs
+		return x.LogId
 	}
 	return 0
 }
@@ -2348,10 +2349,10 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x06coming\x18\xb4\x01 \x01(\v2\x13.lantern.log.MoversR\x06coming\x12.\n" +
 	"\aarrived\x18\xb5\x01 \x01(\v2\x13.lantern.log.MoversR\aarrivedB\v\n" +
 	"\t_metadataB\x10\n" +
-	"\x0e_expected_size\"\x83\x01\n" +
+	"\x0e_expected_size\"\x7f\n" +
 	"\n" +
-	"RestoreLog\x12\x19\n" +
-	"\btaken_us\x18\x01 \x01(\x03R\atakenUs\x12(\n" +
+	"RestoreLog\x12\x15\n" +
+	"\x06log_id\x18\x01 \x01(\x03R\x05logId\x12(\n" +
 	"\x05saved\x18\x02 \x01(\v2\x12.lantern.log.SavedR\x05saved\x120\n" +
 	"\bremovals\x18\x03 \x03(\v2\x14.lantern.log.RemovalR\bremovalsB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
 

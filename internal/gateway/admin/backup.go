@@ -148,7 +148,7 @@ func (c *call) removalsOf(name string) (rooms []*adminpb.BackupRoom, err error) 
 		return nil, fmt.Errorf("room %q: %w", name, err)
 	}
 	for removals := range slices.Chunk(state.RemovalsInForce(c.clock(name)), removalsInRoom) {
-		kept := &adminpb.BackupRoom{Name: name}
+		kept := &adminpb.BackupRoom{Name: name, LogId: state.LogID()}
 		for _, removal := range removals {
 			encoded, _ := proto.Marshal(removal) // It was decoded from a log.
 			kept.Removals = append(kept.Removals, encoded)

@@ -34,7 +34,7 @@ func (c *call) restore() (*adminpb.Restored, error) {
 	counts := &adminpb.Restored{Lost: offer.GetLost()}
 	err = c.restoreSaved(offer, counts)
 	if err == nil && (offer.GetLost() || offer.GetMissing()) {
-		err = c.restoreRemovals(removals, offer.GetTakenUs(), counts)
+		err = c.restoreRemovals(removals, counts)
 	}
 	if err != nil {
 		return nil, pending("some of these rooms may not have been restored", err)
@@ -45,6 +45,7 @@ func (c *call) restore() (*adminpb.Restored, error) {
 // roomRemovals are some of one room's.
 type roomRemovals struct {
 	room     string
+	logID    int64
 	removals []*logpb.Removal
 }
 
@@ -67,7 +68,7 @@ func readRestore(m *adminpb.Restore) (offer *clusterpb.RestoreRooms, removals []
 			settings := &logpb.Saved{Metadata: saved.GetMetadata(), Policy: saved.GetPolicy(), ExpectedSize: saved.GetExpectedSize()}
 			offer.Rooms = append(offer.Rooms, &clusterpb.SavedRoom{Room: r.GetName(), Saved: settings, ExpiresUs: expires.UnixMicro()})
 		}
-		held := roomRemovals{room: r.GetName()}
+		held := roomRemovals{room: r.GetName(), logID: r.GetLogId()}
 		for _, encoded := range r.GetRemovals() {
 			removal := new(logpb.Removal)
 			if err := cmp.Or(proto.Unmarshal(encoded, removal), names.CheckIdentity(removal.GetIdentity())); err != nil {
@@ -110,7 +111,7 @@ func (c *call) restoreSaved(offer *clusterpb.RestoreRooms, counts *adminpb.Resto
 		outcome := outcomes[r.GetRoom()]
 		restored := outcome == clusterpb.RestoreRooms_OUTCOME_SAVED
 		if outcome == clusterpb.RestoreRooms_OUTCOME_HAS_LOG {
-			if restored, err = c.restoreInLog(r.GetRoom(), &clusterpb.RestoreLog{TakenUs: offer.GetTakenUs(), Saved: r.GetSaved()}); err != nil {
+			if restored, err = c.restoreInLog(r.GetRoom(), &clusterpb.RestoreLog{Saved: r.GetSaved()}); err != nil {
 				return err
 			}
 		}
@@ -126,10 +127,10 @@ func (c *call) restoreSaved(offer *clusterpb.RestoreRooms, counts *adminpb.Resto
 	return nil
 }
 
-func (c *call) restoreRemovals(all []roomRemovals, takenUs int64, counts *adminpb.Restored) error {
+func (c *call) restoreRemovals(all []roomRemovals, counts *adminpb.Restored) error {
 	last := ""
 	for _, r := range all {
-		m := &clusterpb.RestoreLog{TakenUs: takenUs}
+		m := &clusterpb.RestoreLog{LogId: r.logID}
 		for _, removal := range r.removals {
 			if joining.CarriesOver(removal, c.clock(r.room).Microseconds()) {
 				m.Removals = append(m.Removals, removal)
