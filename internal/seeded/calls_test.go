@@ -97,3 +97,35 @@ func TestATrackIsKeptFromThoseWhomItsPublisherDoesNotList(t *testing.T) {
 		expect(t, "once it is open again", eve.ask(watch), 0)
 	})
 }
+
+func TestAMoveWaitsForTheMoversGatewayButNotForEver(t *testing.T) {
+	const move = `move{to:"group" everybody:true}`
+	for _, c := range []struct{ byAdmin, answers bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				hers, his := d.pass("ada"), d.pass("host")
+				hers.Transport.GatewayDtls, hers.Transport.FollowsMoves = true, true
+				his.Grants.Moderate, his.Grants.MoveTo = true, []string{"group"}
+				ada, host := d.join(hers), d.join(his)
+				ada.sendKeys()
+				if c.byAdmin {
+					command := &clusterpb.Command{Room: d.room, Epoch: d.claim().Epoch, Id: 1, Change: changeOf(move)}
+					d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Command{Command: command}})
+				} else {
+					host.submit(changeOf(move))
+					host.submit(changeOf(`message{topic:"his next"}`))
+				}
+				d.w.Run(second)
+				ada.submit(changeOf(`message{topic:"her last"}`))
+				if c.answers && len(ada.ofCalls) > 0 {
+					ada.link.Send(&clusterpb.ToWorker{Session: ada.id, Kind: &clusterpb.ToWorker_Report{Report: &signalpb.Report{Flushed: ada.ofCalls[0].GetFlush()}}})
+				}
+				d.w.Run(200 * ms)
+				expect(t, "she has been moved soon", ada.moved != nil, c.answers)
+				d.w.Run(2 * second)
+				expect(t, "she has been moved in the end", ada.moved != nil, true)
+				expect(t, "what the host hears", fmt.Sprint(host.heard()), map[bool]string{true: "[her last]", false: "[her last his next]"}[c.byAdmin])
+			})
+		})
+	}
+}

@@ -45,7 +45,7 @@ type deskSession struct {
 	position uint64
 	lossy    []*signalpb.LossyMessage
 	refusals []*signalpb.Refusal
-	// ofCalls has the messages that move a call between gateways.
+	// ofCalls has the messages for the gateway of a LiveKit call.
 	ofCalls []*signalpb.ServerMessage
 	// guestLists has the length of each list, and held counts the times that a guest was told to wait.
 	guestLists []int
@@ -137,7 +137,7 @@ func (s *deskSession) handle(m *clusterpb.FromWorker) {
 		s.held++
 	case message.GetLossy() != nil:
 		s.lossy = append(s.lossy, message.GetLossy())
-	case message.GetHandover() != nil, message.GetRecalled() != nil:
+	case message.GetHandover() != nil, message.GetRecalled() != nil, message.GetFlush() != 0:
 		s.ofCalls = append(s.ofCalls, message)
 	case message.GetClosed() != nil:
 		s.closed, s.moved = message.GetClosed(), m.GetPass()

@@ -61,6 +61,7 @@ var unitMutants = []struct {
 	{"each of a message's recipients finds it again", "seeded", "TestAMessageReachesEachOfItsRecipientsAndNobodyElse", edits{mutate.Skip("index-recipients")}},
 	{"only a track's viewers subscribe to it", "seeded", "TestATrackIsKeptFromThoseWhomItsPublisherDoesNotList", edits{mutate.False("viewers-only")}},
 	{"a restriction clears the others' slots", "seeded", "TestATrackIsKeptFromThoseWhomItsPublisherDoesNotList", edits{mutate.False("clear-viewers")}},
+	{"a move waits for the mover's gateway", "seeded", "TestAMoveWaitsForTheMoversGatewayButNotForEver", edits{mutate.False("flush-movers")}},
 	{"only a tethered transport takes a gateway's keys", "seeded", "TestAGatewaysKeysAreLoggedOnce", edits{mutate.False("gateway-keys-only")}},
 	{"a second connection follows its participant", "seeded", "TestASecondConnectionFollowsItsParticipantWithoutItsGateway", edits{mutate.False("receivers-follow")}},
 	{"a slot that a client does not know is not probed", "media", "TestATetheredClientIsSentNothingOnIdleSlotsAfterACrash", edits{mutate.False("idle-slots-unknown")}},

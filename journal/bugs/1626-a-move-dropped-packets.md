@@ -1,4 +1,4 @@
-# 1626. A move drops a LiveKit client's waiting packets (partly open)
+# 1626. A move drops a LiveKit client's waiting packets
 
 **Found by** a model that tested the clients and connectors.
 
@@ -8,7 +8,12 @@
 
 **Fix.** The backlog came from [bug 1621](1621-packets-committed-one-at-a-time.md). With that fixed, the finder's script got 600 of 600.
 
-**Still open.** What has not committed at the move is lost: one commit's worth, or more if she sends above her rate. Saving it needs a move in two steps, in which the room waits for her gateway. We did not try that.
-`TestAMoveLosesNoPacketThatTheGatewayHasAcknowledged` is expected to fail.
+**The rest.** What had not committed at the move was still lost. So the owner now holds a move back before it logs anything, and asks each mover's gateway to flush.
+That stops acknowledging her packets once she pauses, or after 500 ms, commits the others without pacing, and answers. The owner waits 2 s at most, and a gateway that sees no move goes on after 3 s.
+The log is unchanged, so a handoff in between costs nothing: the move is asked for again.
 
-**A second look** weighed taking messages from a stay that has ended. Every client would then get a message whose sender has left, which livekit-client shows as the app server's ([bug 1920](1920-a-leavers-packet-has-no-sender.md)). Nothing was built.
+**Weighed.** Taking messages from a stay that has ended would give every client a message whose sender has left. Marking her in the log and leaving later would let a rejoin come between, and undo an acknowledged move.
+
+**Tests.** `TestAMoveLosesNoPacketThatTheGatewayHasAcknowledged`, `TestAMoveWaitsForTheMoversGatewayButNotForEver`, and 300 packets in `TestAClientFollowsAMoveByJoiningAgain`.
+
+**Cost.** A move of a LiveKit client takes about 50 ms longer. What she sends after the flush is never acknowledged, and her SDK drops it as she joins the other room.

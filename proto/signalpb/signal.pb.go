@@ -379,6 +379,7 @@ type ServerMessage struct {
 	//	*ServerMessage_Dtls
 	//	*ServerMessage_Handover
 	//	*ServerMessage_Recalled
+	//	*ServerMessage_Flush
 	//	*ServerMessage_Closed
 	Kind isServerMessage_Kind `protobuf_oneof:"kind"`
 	// With closed: the participant has been moved, and is to join with this. Opaque.
@@ -593,6 +594,15 @@ func (x *ServerMessage) GetRecalled() *Recalled {
 	return nil
 }
 
+func (x *ServerMessage) GetFlush() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*ServerMessage_Flush); ok {
+			return x.Flush
+		}
+	}
+	return 0
+}
+
 func (x *ServerMessage) GetClosed() *Error {
 	if x != nil {
 		if x, ok := x.Kind.(*ServerMessage_Closed); ok {
@@ -688,6 +698,11 @@ type ServerMessage_Recalled struct {
 	Recalled *Recalled `protobuf:"bytes,601,opt,name=recalled,proto3,oneof"`
 }
 
+type ServerMessage_Flush struct {
+	// For such a gateway as well: a move waits for the packets that it has acknowledged. It is repeated until Report.flushed has this number.
+	Flush uint64 `protobuf:"varint,190,opt,name=flush,proto3,oneof"`
+}
+
 type ServerMessage_Closed struct {
 	// The last message on a connection.
 	Closed *Error `protobuf:"bytes,9,opt,name=closed,proto3,oneof"`
@@ -728,6 +743,8 @@ func (*ServerMessage_Dtls) isServerMessage_Kind() {}
 func (*ServerMessage_Handover) isServerMessage_Kind() {}
 
 func (*ServerMessage_Recalled) isServerMessage_Kind() {}
+
+func (*ServerMessage_Flush) isServerMessage_Kind() {}
 
 func (*ServerMessage_Closed) isServerMessage_Kind() {}
 
@@ -1973,7 +1990,9 @@ type Report struct {
 	// The worker follows it at most twice a second, however many PLIs went before.
 	KeyframeSsrcs []uint32 `protobuf:"varint,20,rep,packed,name=keyframe_ssrcs,json=keyframeSsrcs,proto3" json:"keyframe_ssrcs,omitempty"`
 	// The client's SDK, system and hardware, for its summary. At most 120 bytes.
-	Device        string `protobuf:"bytes,600,opt,name=device,proto3" json:"device,omitempty"`
+	Device string `protobuf:"bytes,600,opt,name=device,proto3" json:"device,omitempty"`
+	// Answers ServerMessage.flush.
+	Flushed       uint64 `protobuf:"varint,190,opt,name=flushed,proto3" json:"flushed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2069,6 +2088,13 @@ func (x *Report) GetDevice() string {
 		return x.Device
 	}
 	return ""
+}
+
+func (x *Report) GetFlushed() uint64 {
+	if x != nil {
+		return x.Flushed
+	}
+	return 0
 }
 
 // Checks is how a client's ICE checks of its present route fare. It holds until
@@ -2774,7 +2800,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	" \x01(\v2\x14.lantern.signal.JoinH\x00R\n" +
 	"withdrawal\x12\x1a\n" +
 	"\bposition\x18\x0f \x01(\x04R\bpositionB\x06\n" +
-	"\x04kind\"\x84\b\n" +
+	"\x04kind\"\x9d\b\n" +
 	"\rServerMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x126\n" +
 	"\battached\x18\x02 \x01(\v2\x18.lantern.signal.AttachedH\x00R\battached\x12-\n" +
@@ -2795,7 +2821,8 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\asummary\x18\x9a\x03 \x01(\v2\x17.lantern.signal.SummaryH\x00R\asummary\x12\x15\n" +
 	"\x04dtls\x18\xaa\x01 \x01(\fH\x00R\x04dtls\x12\x1d\n" +
 	"\bhandover\x18\xd8\x04 \x01(\fH\x00R\bhandover\x127\n" +
-	"\brecalled\x18\xd9\x04 \x01(\v2\x18.lantern.signal.RecalledH\x00R\brecalled\x12/\n" +
+	"\brecalled\x18\xd9\x04 \x01(\v2\x18.lantern.signal.RecalledH\x00R\brecalled\x12\x17\n" +
+	"\x05flush\x18\xbe\x01 \x01(\x04H\x00R\x05flush\x12/\n" +
 	"\x06closed\x18\t \x01(\v2\x15.lantern.signal.ErrorH\x00R\x06closed\x12\x13\n" +
 	"\x04pass\x18\xb4\x01 \x01(\fR\x04passB\x06\n" +
 	"\x04kind\"\xa2\x03\n" +
@@ -2911,7 +2938,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x06checks\x18\x02 \x01(\v2\x16.lantern.signal.ChecksR\x06checks\"1\n" +
 	"\x05Reach\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04lost\x18\x02 \x01(\bR\x04lost\"\xae\x02\n" +
+	"\x04lost\x18\x02 \x01(\bR\x04lost\"\xc9\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06gap_ms\x18\x02 \x01(\rR\x05gapMs\x12\x12\n" +
@@ -2921,7 +2948,8 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\afreezes\x18\x9a\x03 \x03(\v2\x1c.lantern.signal.FreezeReportR\afreezes\x12$\n" +
 	"\rwants_summary\x18\x9b\x03 \x01(\bR\fwantsSummary\x12%\n" +
 	"\x0ekeyframe_ssrcs\x18\x14 \x03(\rR\rkeyframeSsrcs\x12\x17\n" +
-	"\x06device\x18\xd8\x04 \x01(\tR\x06device\"L\n" +
+	"\x06device\x18\xd8\x04 \x01(\tR\x06device\x12\x19\n" +
+	"\aflushed\x18\xbe\x01 \x01(\x04R\aflushed\"L\n" +
 	"\x06Checks\x12\"\n" +
 	"\rround_trip_ms\x18\x01 \x01(\rR\vroundTripMs\x12\x1e\n" +
 	"\n" +
@@ -3136,6 +3164,7 @@ func file_signalpb_signal_proto_init() {
 		(*ServerMessage_Dtls)(nil),
 		(*ServerMessage_Handover)(nil),
 		(*ServerMessage_Recalled)(nil),
+		(*ServerMessage_Flush)(nil),
 		(*ServerMessage_Closed)(nil),
 	}
 	file_signalpb_signal_proto_msgTypes[2].OneofWrappers = []any{}

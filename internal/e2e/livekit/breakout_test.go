@@ -19,7 +19,15 @@ func TestAClientFollowsAMoveByJoiningAgain(t *testing.T) {
 			a.gets(fmt.Sprintf(`moveParticipant %q, "ada", %q`, from, to))
 			ada.sees(began, 1, "reconnected")
 		}
+		s.exchanges(ada)
+		const last = 300
+		from := time.Now()
+		for n := range last {
+			ada.do("send", n)
+		}
+		s.losses(ada) // She obeys commands in order.
 		move(roomName, "group")
+		s.host.counts(from, last, "data ada note")
 		s.await("her tracks in the other room", func() bool {
 			her := a.gets(`listParticipants "group"`)
 			return strings.Contains(her, "MICROPHONE") && strings.Contains(her, "CAMERA")

@@ -462,6 +462,8 @@ func (c *call) fromRoom(m *signalpb.ServerMessage) {
 		}
 	case *signalpb.ServerMessage_Attached: // The last owner may not have logged it.
 		c.reportDevice()
+	case *signalpb.ServerMessage_Flush:
+		c.messages.askedToFlush(kind.Flush)
 	case *signalpb.ServerMessage_Handover:
 		c.handOver(kind.Handover)
 	case *signalpb.ServerMessage_Lossy:

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/datachannel"
 	"github.com/lanternwork/lantern/internal/livekit/model"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/version"
@@ -40,6 +41,8 @@ type messages struct {
 	// inherited has the packets that an earlier gateway had acknowledged. Nothing is asked for while that one's requests may yet commit.
 	inherited []*livekitpb.DataPacket
 	fencing   bool
+	// flush is nil unless a move waits for her packets. Those that SCTP holds are then not paced.
+	flush *flush
 }
 
 // read takes as many reliable packets as the client's limits allow, so that it cannot outrun the room. It returns when to go on, or zero.
@@ -47,13 +50,14 @@ func (ms *messages) read(now time.Time) (next time.Time) {
 	if !ms.outbox.empty() {
 		ms.busy = now
 	}
+	flushDue := ms.serveFlush(now)
 	for _, conn := range ms.from {
 		for encoded := conn.channels.Peek(); encoded != nil && !ms.fencing && !ms.outbox.full(); encoded = conn.channels.Peek() {
 			ms.busy = now
 			if !now.Before(ms.paused) {
 				ms.paused = now.Add(ms.session.Charge(len(encoded)))
 			}
-			if ms.paused.After(now) {
+			if ms.paused.After(now) && !conn.channels.Deaf {
 				next = ms.paused
 				break
 			}
@@ -62,7 +66,7 @@ func (ms *messages) read(now time.Time) (next time.Time) {
 		}
 	}
 	ms.outbox.ask()
-	return next
+	return datachannel.Earliest(next, flushDue)
 }
 
 func (ms *messages) takeReliable(encoded []byte) {

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 )
 
@@ -135,12 +134,20 @@ func TestAClientIsHeardWhileItWaitsToJoinAgain(t *testing.T) {
 
 // The room ends her stay in the commit that moves her, and takes no request of hers afterwards.
 func TestAMoveLosesNoPacketThatTheGatewayHasAcknowledged(t *testing.T) {
-	knownbug.Expect(t, "her call has ended with 1 packets")
 	onBench(t, func(b *bench) {
-		b.sends("a")
-		b.roomSays(`closed{code:CODE_GONE} pass:"pass"`)
-		if b.ending != nil && !b.messages.outbox.empty() {
-			b.Errorf("her call has ended with %d packets: %s", len(b.messages.outbox.letters), b.ending.why)
+		b.sends("ab")
+		b.roomSays(`flush:7`)
+		b.pass(time.Second)
+		b.sends("c")
+		if b.flushed != 0 {
+			t.Fatal("the move may go ahead of her packets")
+		}
+		if got := b.commitMessages(); got != "ab" || b.flushed != 7 || b.client.channels.Pending() == 0 {
+			t.Fatalf("%q has committed, the answer is %d, and %d bytes are unacknowledged", got, b.flushed, b.client.channels.Pending())
+		}
+		b.pass(2 * flushLife)
+		if got := b.commitMessages(); got != "c" {
+			t.Errorf("once no move has come, %q commits", got)
 		}
 	})
 }

@@ -41,6 +41,7 @@ type bench struct {
 	inbox    session.Client
 	requests []*signalpb.Request
 	spent    []uint32
+	flushed  uint64
 	// position is that of the feed, and answered has what the call has said to other gateways.
 	position uint64
 	answered [][]byte
@@ -50,6 +51,7 @@ type bench struct {
 func (b *bench) Charge(int) time.Duration { return 0 }
 func (b *bench) Close(*signalpb.Goodbye)  {}
 func (b *bench) Send(m *signalpb.ClientMessage) {
+	b.flushed = max(b.flushed, m.GetReport().GetFlushed())
 	b.spent = append(b.spent, m.GetConfirm().GetSpent()...)
 	if m.GetRequest() != nil {
 		b.requests = append(b.requests, m.GetRequest())

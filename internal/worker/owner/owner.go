@@ -47,6 +47,7 @@ type Owner struct {
 	meeting     *meeting
 	lossy       *lossy
 	calls       *calls
+	flushes     *flushes
 	requests    *requests
 	recorders   *recorders
 	movers      *movers
@@ -88,6 +89,7 @@ func New(host *Host, shard int, assign *clusterpb.Assign, prepared *Preparation)
 	o.transports = &transports{ownership: shared, journal: o.journal, people: o.people, media: o.media}
 	o.attendance = &attendance{ownership: shared, journal: o.journal, people: o.people}
 	o.calls = &calls{ownership: shared, journal: o.journal, audience: o.audience}
+	o.flushes = &flushes{ownership: shared, people: o.people}
 	o.lossy = &lossy{ownership: shared, audience: o.audience, people: o.people}
 	o.requests = &requests{ownership: shared, journal: o.journal, budget: &budget{ownership: shared}, meeting: o.meeting}
 	o.recorders = &recorders{ownership: shared, journal: o.journal, meeting: o.meeting, people: o.people}
@@ -95,7 +97,7 @@ func New(host *Host, shard int, assign *clusterpb.Assign, prepared *Preparation)
 	o.reception = &reception{
 		ownership: shared, journal: o.journal, retention: o.retention, people: o.people, audience: o.audience,
 		talkers: o.talkers, qualities: o.qualities, waitingRoom: o.waitingRoom, demands: o.demands, transports: o.transports, requests: o.requests,
-		recorders: o.recorders, summaries: o.summaries, movers: o.movers,
+		recorders: o.recorders, summaries: o.summaries, movers: o.movers, flushes: o.flushes,
 	}
 	o.incoming, o.outgoing = &incomingDrain{owner: o}, &outgoingDrain{owner: o}
 	o.Post(func() {
@@ -137,6 +139,7 @@ func (o *Owner) tick() {
 				o.release(reason)
 			}
 		}
+		o.flushes.release(func(s *Session, request *signalpb.Request) { o.requests.request(s, request, false, false) })
 		o.talkers.settle(now)
 		o.qualities.tick(now)
 		o.summaries.tick(now)
@@ -267,7 +270,7 @@ func (o *Owner) fromClient(s *Session, m *clusterpb.ToWorker, waited uint64) {
 	}
 	switch kind := m.Kind.(type) {
 	case *clusterpb.ToWorker_Request:
-		if o.phase == Running {
+		if o.phase == Running && !o.flushes.keep(s, kind.Request) {
 			o.requests.request(s, kind.Request, m.StoreAvailable, o.intake.sheds(p, waited))
 		}
 	case *clusterpb.ToWorker_Lossy:
@@ -287,6 +290,7 @@ func (o *Owner) fromClient(s *Session, m *clusterpb.ToWorker, waited uint64) {
 		o.transports.noteGap(p, kind.Report)
 		o.transports.probe(p, kind.Report)
 		o.transports.requestKeyframes(p, kind.Report.KeyframeSsrcs)
+		o.flushes.note(p, kind.Report)
 		o.qualities.note(p, kind.Report)
 		o.summaries.note(s, kind.Report)
 	}

@@ -17,6 +17,9 @@ type people map[uint32]*person
 
 // person is what the owner keeps for a participant.
 type person struct {
+	flush flush
+	// held says that a request of hers waits for somebody's flush.
+	held       bool
 	id         uint32
 	identity   string
 	secretHash []byte

@@ -37,6 +37,7 @@ type reception struct {
 	requests    *requests
 	recorders   *recorders
 	movers      *movers
+	flushes     *flushes
 
 	// queue holds the sessions that wait for their turn, and parked those that wait for older records, a link or the store, or for the next tick.
 	queue, parked []*Session
@@ -112,6 +113,8 @@ func (r *reception) serve() {
 			r.recorders.report(s.command.RecorderReport, r.answerTo(s))
 		case s.command.GetComing() != nil, s.command.GetArrived() != nil:
 			r.movers.hear(s.command, r.answerTo(s))
+		case r.flushes.holdsUp(s, s.command.GetChange()): //mutant:flush-movers
+			r.park(s)
 		case s.command != nil:
 			r.command(s)
 		case s.join != nil:

@@ -42,6 +42,8 @@ type Session struct {
 	turnedAway *signalpb.Error
 	// storeConfirmed says that its join has waited for a commit, as one must that replaces a participant.
 	storeConfirmed bool
+	// heldSince is when its move began to wait for a flush, or 0.
+	heldSince time.Duration
 	// pass goes with its last message, if its participant has been moved.
 	pass *logpb.Pass
 }

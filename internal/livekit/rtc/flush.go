@@ -1,0 +1,49 @@
+package rtc
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// A client that keeps sending is listened to for flushPatience. A move that has not come flushLife after the owner last asked has been given up.
+const flushPatience, flushLife = 500 * time.Millisecond, 3 * time.Second
+
+// flush is an owner's wish that all acknowledged packets commit, since the stay is about to end in a move.
+type flush struct {
+	number       uint64
+	began, asked time.Time
+	answered     bool
+}
+
+func (ms *messages) askedToFlush(number uint64) {
+	now := time.Now()
+	if ms.flush == nil {
+		ms.flush = &flush{began: now}
+	}
+	ms.flush.number, ms.flush.asked, ms.flush.answered = number, now, false
+}
+
+// serveFlush stops acknowledging packets, and answers once the others have committed. It returns when to go on, or zero.
+func (ms *messages) serveFlush(now time.Time) time.Time {
+	f := ms.flush
+	if f == nil {
+		return time.Time{}
+	}
+	over := now.Sub(f.asked) >= flushLife
+	closed := !over && (ms.from[0].channels.Deaf || ms.settled() && ms.silence() >= shortQuiet || now.Sub(f.began) >= flushPatience)
+	for _, conn := range ms.from {
+		conn.channels.Deaf = closed
+	}
+	switch {
+	case over:
+		ms.flush = nil
+		return time.Time{}
+	case !closed:
+		return now.Add(shortQuiet)
+	case !f.answered && ms.finish():
+		f.answered = true
+		ms.session.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Report{Report: &signalpb.Report{Flushed: f.number}}})
+	}
+	return f.asked.Add(flushLife)
+}
