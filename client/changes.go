@@ -132,6 +132,11 @@ func (q requester) StartRecording(format string) *Request {
 	return q.Submit(&signalpb.Change{Kind: &signalpb.Change_StartRecording{StartRecording: &signalpb.StartRecording{Format: format}}})
 }
 
+// SetRecordingLayout changes one of the roster's recordings to "speaker", "grid" or "single". It needs the moderate grant.
+func (q requester) SetRecordingLayout(id, layout string) *Request {
+	return q.Submit(&signalpb.Change{Kind: &signalpb.Change_RecordingLayout{RecordingLayout: &signalpb.RecordingLayout{Id: id, Layout: layout}}})
+}
+
 // StopRecording stops one of the roster's recordings. It needs the moderate grant.
 func (q requester) StopRecording(id string) *Request {
 	return q.Submit(&signalpb.Change{Kind: &signalpb.Change_StopRecording{StopRecording: &signalpb.StopRecording{Id: id}}})

@@ -108,6 +108,21 @@ func (r *receiver) refetch(ssrc uint32, indexes []uint64, now time.Duration) {
 	r.t.c.alarm.setBy(&r.nackAt, now)
 }
 
+// RequestKeyframe asks for one of the track in a video slot, for a decoder that has to start again. The request may be lost.
+func (c *Client) RequestKeyframe(slot int) {
+	c.mu.Lock()
+	defer c.unlock()
+	if c.transport == nil || c.transport.cipher == nil {
+		return
+	}
+	r := &c.transport.receiver
+	for _, s := range r.sources {
+		if own := r.slots[s.slot]; s.video && own.number == slot && own.newest == s.ssrc {
+			r.requestKeyframe(s.ssrc)
+		}
+	}
+}
+
 func (r *receiver) requestKeyframe(ssrc uint32) {
 	r.t.c.stats.KeyframeRequests++
 	b := r.t.newBurst()

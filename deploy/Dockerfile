@@ -7,9 +7,9 @@ RUN go mod download
 COPY . .
 RUN CGO_ENABLED=0 GOARCH=$TARGETARCH go build -trimpath -ldflags=-s -o /lantern ./cmd/lantern
 
-# Recorders need ffmpeg, so they have an image of their own: add --target recorder.
+# Recorders need ffmpeg and fonts, so they have an image of their own: add --target recorder.
 FROM debian:12-slim AS recorder
-RUN apt-get update && apt-get install --yes --no-install-recommends ca-certificates ffmpeg && rm -rf /var/lib/apt/lists/*
+RUN apt-get update && apt-get install --yes --no-install-recommends ca-certificates ffmpeg fonts-noto-core fonts-noto-cjk && rm -rf /var/lib/apt/lists/*
 COPY --from=build /lantern /usr/local/bin/lantern
 USER 65532:65532
 ENTRYPOINT ["/usr/local/bin/lantern"]

@@ -706,6 +706,50 @@ paths:
         default:
           $ref: '#/components/responses/Error'
       summary: Record the meeting, or stream it out
+  /v1/rooms/{room}/recordings/{recording}/layout:
+    put:
+      operationId: setRecordingLayout
+      parameters:
+        - description: The room's name.
+          in: path
+          name: room
+          required: true
+          schema:
+            type: string
+        - description: The recording's id.
+          in: path
+          name: recording
+          required: true
+          schema:
+            type: string
+        - description: Makes the call safe to repeat with the same key and body.
+          in: header
+          name: Idempotency-Key
+          required: false
+          schema:
+            type: string
+        - description: 'For a repeat: the `first_tried` of the 504, or the time of a first try that got no answer. It keeps the call out of later meetings.'
+          in: header
+          name: Lantern-First-Tried
+          required: false
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/admin.SetLayout'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/admin.Recording'
+          description: Done.
+        default:
+          $ref: '#/components/responses/Error'
+      summary: Change a recording's layout
   /v1/rooms/{room}/recordings/{recording}/stop:
     post:
       operationId: stopRecording
@@ -1151,6 +1195,9 @@ components:
         id:
           description: Unique for the room's name.
           type: string
+        layout:
+          description: speaker, grid or single. It is empty for the format tracks, and for a recording from before an upgrade was finished.
+          type: string
         location:
           description: The folder, or the s3:// URL, under which its files lie. It is set once a recorder has begun.
           type: string
@@ -1291,6 +1338,12 @@ components:
         topic:
           type: string
       type: object
+    admin.SetLayout:
+      properties:
+        layout:
+          description: speaker, grid or single.
+          type: string
+      type: object
     admin.Shard:
       properties:
         available:
@@ -1342,6 +1395,9 @@ components:
           description: 'Of the picture, for all formats but tracks: 360, 540, 720 or 1080. The default is 720.'
           format: int64
           type: integer
+        layout:
+          description: 'For all formats but tracks: speaker, grid or single. The default is speaker.'
+          type: string
         url:
           description: Where to send an rtmp stream, with its key. No answer, event or log shows it.
           type: string
@@ -1976,6 +2032,9 @@ components:
           description: mp4, hls, rtmp or tracks.
           type: string
         id:
+          type: string
+        layout:
+          description: speaker, grid or single. It is empty for the format tracks.
           type: string
         problem:
           description: What is wrong with it now, or why it has failed, in words that name no server or folder.

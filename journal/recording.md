@@ -41,7 +41,7 @@ whose upload has no conditions, and over the AWS SDK, which is many modules. It 
 
 ffmpeg's inputs are fixed when it starts, and a meeting's tracks come and go, change codec and size, and fall silent. So one ffmpeg decodes each codec to raw pictures, Go mixes the sound with pion/opus,
 and a last ffmpeg encodes exactly 30 pictures and 48,000 samples for each second of the room's clock. Sound and picture cannot drift, because neither has timestamps by then.
-The copying through pipes is within the recorder's own 0.14 cores, beside 0.45 for ffmpeg. With 49 open microphones the recorder takes 0.40. The worker already chose a screen or a talker for WHEP players, and the recorder uses that.
+The copying through pipes is within the recorder's own 0.14 cores, beside 0.45 for ffmpeg. With 49 open microphones the recorder takes 0.40. [Layouts](layouts.md) came later.
 
 A still screen sends one frame, so the decoder must hold none back. With IVF input and no parser, ffmpeg 5.1 and 9.0 both put each picture out within 10 ms. The `fps` filter would have waited for the next frame.
 
@@ -64,6 +64,5 @@ A part that ends in a planned handover can still have 21 ms more sound than pict
 
 ## Not done
 
-- A programme shows one picture, with no grid and no names.
 - A planned handover leaves a hole of about a second. Starting the successor first would close it, but needs overlapping parts.
 - A recording is not finished if [both its log and its recorder](bugs/1475-a-recording-was-never-finished.md) are lost.

@@ -19,10 +19,11 @@ import (
 type recordingsCommand struct {
 	adminFlags `embed:""`
 
-	Start recordingsStartCommand `cmd:"" help:"Record a room's meeting, or stream it out."`
-	List  recordingsListCommand  `cmd:"" help:"List a room's recent recordings."`
-	Show  recordingsShowCommand  `cmd:"" help:"Show a recording, with its files and holes."`
-	Stop  recordingsStopCommand  `cmd:"" help:"Stop a recording."`
+	Start  recordingsStartCommand  `cmd:"" help:"Record a room's meeting, or stream it out."`
+	List   recordingsListCommand   `cmd:"" help:"List a room's recent recordings."`
+	Show   recordingsShowCommand   `cmd:"" help:"Show a recording, with its files and holes."`
+	Layout recordingsLayoutCommand `cmd:"" help:"Change the layout of a recording or a stream."`
+	Stop   recordingsStopCommand   `cmd:"" help:"Stop a recording."`
 
 	Salvage recordingsSalvageCommand `cmd:"" help:"Make the files of a recording that the cluster has lost or given up, from its parts in the storage."`
 }
@@ -37,11 +38,12 @@ type recordingsStartCommand struct {
 	Format       string `nonempty:"" placeholder:"FORMAT" help:"mp4, hls, rtmp or tracks. The default is mp4, or rtmp with --url-file."`
 	URLFile      string `name:"url-file" nonempty:"" placeholder:"FILE" help:"Holds the rtmp:// or rtmps:// URL to stream to, with its key. It may be /dev/stdin."`
 	Height       uint32 `placeholder:"PIXELS" help:"360, 540, 720 or 1080. The default is 720."`
+	Layout       string `nonempty:"" placeholder:"LAYOUT" help:"speaker, grid or single. The default is speaker."`
 	Wait         bool   `help:"Return only once the meeting is being recorded, and fail if it has a problem before."`
 }
 
 func (c *recordingsStartCommand) Run(ctx context.Context, parent *recordingsCommand) error {
-	wish, r := &adminpb.StartRecording{Format: c.Format, Height: c.Height}, new(adminpb.Recording)
+	wish, r := &adminpb.StartRecording{Format: c.Format, Height: c.Height, Layout: c.Layout}, new(adminpb.Recording)
 	if c.URLFile != "" {
 		text, err := os.ReadFile(c.URLFile)
 		wish.Url = strings.TrimSpace(string(text))
@@ -55,6 +57,19 @@ func (c *recordingsStartCommand) Run(ctx context.Context, parent *recordingsComm
 		return err
 	}
 	return parent.await(ctx, c.Room, r, c.Wait, recording.Starting)
+}
+
+type recordingsLayoutCommand struct {
+	recordingArgument `embed:""`
+	Layout            string `arg:"" help:"speaker, grid or single."`
+}
+
+func (c *recordingsLayoutCommand) Run(ctx context.Context, parent *recordingsCommand) error {
+	var r adminpb.Recording
+	if err := parent.call(ctx, http.MethodPut, c.path("recordings", c.ID, "layout"), &adminpb.SetLayout{Layout: c.Layout}, &r); err != nil {
+		return err
+	}
+	return parent.print(&r)
 }
 
 type recordingsStopCommand struct {
@@ -117,7 +132,7 @@ func (c *recordingsShowCommand) Run(ctx context.Context, parent *recordingsComma
 func (c *recordingsCommand) print(r *adminpb.Recording) error {
 	return c.show(r, func(row func(...any)) {
 		for _, field := range [][2]string{
-			{"Id", r.GetId()}, {"Format", r.GetFormat()}, {"State", r.GetState()}, {"Problem", r.GetProblem()}, {"Started", moment(r.GetStarted())},
+			{"Id", r.GetId()}, {"Format", r.GetFormat()}, {"Layout", r.GetLayout()}, {"State", r.GetState()}, {"Problem", r.GetProblem()}, {"Started", moment(r.GetStarted())},
 			{"Started by", r.GetStartedBy()}, {"Stopped", moment(r.GetStopped())}, {"Recorder", r.GetRecorder()}, {"Location", r.GetLocation()},
 		} {
 			if field[1] != "" {

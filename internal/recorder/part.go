@@ -69,8 +69,9 @@ func (j *job) capture(p *part) (err error) {
 		return err
 	}
 	wish := j.assigned.Recording
+	director, _ := p.output.(capture.Director)
 	err = capture.Run(j.running, capture.Config{
-		Gateways: j.gateways.inTurn(), Clock: j.clock.now, OnePicture: wish.Format != recording.Tracks, Sink: p,
+		Gateways: j.gateways.inTurn(), Clock: j.clock.now, Director: director, Sink: p,
 		Token: func(connection int) (string, error) {
 			identity := recording.Identity(wish.Id, j.assigned.Part, connection)
 			return j.gateways.sign(token.Claims{Room: j.room, Identity: identity, Name: j.Name, Grants: token.Grants{Subscribe: true, Hidden: true}})
@@ -89,7 +90,7 @@ func (j *job) capture(p *part) (err error) {
 
 func (j *job) startOutput(writer *parts.Writer) (output, error) {
 	wish := j.assigned.Recording
-	cfg := programme.Config{FFmpeg: j.FFmpeg, Height: int(wish.Height), Clock: j.clock.now}
+	cfg := programme.Config{FFmpeg: j.FFmpeg, Height: int(wish.Height), ID: wish.Id, Layout: wish.Layout, Miss: writer.Miss, Clock: j.clock.now}
 	switch wish.Format {
 	case recording.Tracks:
 		return parts.NewTracks(writer, wish.Started.AsTime(), j.assigned.Now.AsTime()), nil

@@ -149,6 +149,8 @@ func (d decision) validate(change *signalpb.Change) *signalpb.Error {
 		return d.move(kind.Move)
 	case *signalpb.Change_StartRecording:
 		return d.startRecording(kind.StartRecording)
+	case *signalpb.Change_RecordingLayout:
+		return d.setRecordingLayout(kind.RecordingLayout)
 	case *signalpb.Change_StopRecording:
 		return d.stopRecording(kind.StopRecording)
 	}

@@ -3,7 +3,10 @@ package room
 import (
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/room/recording"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -21,6 +24,13 @@ func (d decision) startRecording(wish *signalpb.StartRecording) *signalpb.Error 
 	if err := recording.Check(wish); err != nil {
 		return refuse(signalpb.Error_CODE_INVALID, "%v", err)
 	}
+	switch {
+	case d.Version() < version.Layouts && wish.Layout != "":
+		return LayoutTooNew()
+	case d.Version() >= version.Layouts && wish.Layout == "" && wish.Format != recording.Tracks:
+		wish = proto.CloneOf(wish)
+		wish.Layout = recording.Speaker
+	}
 	if refusal := d.checkRecordable(); refusal != nil {
 		return refusal
 	}
@@ -31,6 +41,28 @@ func (d decision) startRecording(wish *signalpb.StartRecording) *signalpb.Error 
 	id := fmt.Sprintf("%x-%x", uint64(d.Epoch()), d.position+1)
 	started := recording.Start(id, d.actor.GetParticipant().GetIdentity(), wish)
 	d.entry.Event, d.entry.Detail = started.Event, started.Detail
+	return nil
+}
+
+// LayoutTooNew is the refusal of a layout that a recorder of the last release would not draw.
+func LayoutTooNew() *signalpb.Error { return TooNew("a recording's layout can be chosen") }
+
+func (d decision) setRecordingLayout(wish *signalpb.RecordingLayout) *signalpb.Error {
+	if refusal := needs(d.grants.GetModerate(), "moderate"); refusal != nil {
+		return refusal
+	}
+	if d.Version() < version.Layouts {
+		return LayoutTooNew()
+	}
+	r := d.recordings.Find(wish.GetId())
+	if r == nil {
+		return refuse(signalpb.Error_CODE_NOT_FOUND, "the room has no recording %s", quoted(wish.GetId()))
+	}
+	changed, err := recording.SetLayout(r, wish.GetLayout())
+	if err != nil {
+		return refuse(signalpb.Error_CODE_INVALID, "%v", err)
+	}
+	d.entry.Event, d.entry.Detail = changed.Event, changed.Detail
 	return nil
 }
 
@@ -47,8 +79,8 @@ func (d decision) stopRecording(wish *signalpb.StopRecording) *signalpb.Error {
 	return nil
 }
 
-// RecorderLacks reports whether a recording needs an unmuted track to which its recorder has not subscribed. The owner chooses
-// a programme's picture itself, but never an encrypted one.
+// RecorderLacks reports whether a recording needs an unmuted track to which its recorder has not subscribed.
+// A programme needs only some of the video, but lacks any that is encrypted.
 func (s *State) RecorderLacks(r *logpb.Recording) bool {
 	subscribed := map[uint32]bool{}
 	for connection := range recording.MaxConnections {

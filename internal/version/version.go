@@ -47,6 +47,8 @@ const (
 
 	// FreshSSRCs has every owner give a slot a fresh SSRC when a LiveKit client's gateway asks.
 	FreshSSRCs = 6
+	// Layouts lets a recording have a chosen layout.
+	Layouts = 6
 	// MovingCalls lets a LiveKit client's call move between gateways.
 	MovingCalls = 6
 	// Recipients lets a message have several.

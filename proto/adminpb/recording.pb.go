@@ -31,7 +31,9 @@ type StartRecording struct {
 	// Where to send an rtmp stream, with its key. No answer, event or log shows it.
 	Url string `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
 	// Of the picture, for all formats but tracks: 360, 540, 720 or 1080. The default is 720.
-	Height        uint32 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	Height uint32 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	// For all formats but tracks: speaker, grid or single. The default is speaker.
+	Layout        string `protobuf:"bytes,4,opt,name=layout,proto3" json:"layout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -87,6 +89,58 @@ func (x *StartRecording) GetHeight() uint32 {
 	return 0
 }
 
+func (x *StartRecording) GetLayout() string {
+	if x != nil {
+		return x.Layout
+	}
+	return ""
+}
+
+type SetLayout struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// speaker, grid or single.
+	Layout        string `protobuf:"bytes,1,opt,name=layout,proto3" json:"layout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetLayout) Reset() {
+	*x = SetLayout{}
+	mi := &file_adminpb_recording_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetLayout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetLayout) ProtoMessage() {}
+
+func (x *SetLayout) ProtoReflect() protoreflect.Message {
+	mi := &file_adminpb_recording_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetLayout.ProtoReflect.Descriptor instead.
+func (*SetLayout) Descriptor() ([]byte, []int) {
+	return file_adminpb_recording_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SetLayout) GetLayout() string {
+	if x != nil {
+		return x.Layout
+	}
+	return ""
+}
+
 type Recordings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first.
@@ -97,7 +151,7 @@ type Recordings struct {
 
 func (x *Recordings) Reset() {
 	*x = Recordings{}
-	mi := &file_adminpb_recording_proto_msgTypes[1]
+	mi := &file_adminpb_recording_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -109,7 +163,7 @@ func (x *Recordings) String() string {
 func (*Recordings) ProtoMessage() {}
 
 func (x *Recordings) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_recording_proto_msgTypes[1]
+	mi := &file_adminpb_recording_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -122,7 +176,7 @@ func (x *Recordings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recordings.ProtoReflect.Descriptor instead.
 func (*Recordings) Descriptor() ([]byte, []int) {
-	return file_adminpb_recording_proto_rawDescGZIP(), []int{1}
+	return file_adminpb_recording_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Recordings) GetRecordings() []*Recording {
@@ -155,14 +209,16 @@ type Recording struct {
 	Files []*RecordedFile `protobuf:"bytes,11,rep,name=files,proto3" json:"files,omitempty"`
 	Holes []*Span         `protobuf:"bytes,12,rep,name=holes,proto3" json:"holes,omitempty"`
 	// There are more files or holes than are listed here. The file recording.json has them all.
-	Truncated     bool `protobuf:"varint,13,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	Truncated bool `protobuf:"varint,13,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// speaker, grid or single. It is empty for the format tracks, and for a recording from before an upgrade was finished.
+	Layout        string `protobuf:"bytes,14,opt,name=layout,proto3" json:"layout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recording) Reset() {
 	*x = Recording{}
-	mi := &file_adminpb_recording_proto_msgTypes[2]
+	mi := &file_adminpb_recording_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -174,7 +230,7 @@ func (x *Recording) String() string {
 func (*Recording) ProtoMessage() {}
 
 func (x *Recording) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_recording_proto_msgTypes[2]
+	mi := &file_adminpb_recording_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -187,7 +243,7 @@ func (x *Recording) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recording.ProtoReflect.Descriptor instead.
 func (*Recording) Descriptor() ([]byte, []int) {
-	return file_adminpb_recording_proto_rawDescGZIP(), []int{2}
+	return file_adminpb_recording_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Recording) GetId() string {
@@ -281,6 +337,13 @@ func (x *Recording) GetTruncated() bool {
 	return false
 }
 
+func (x *Recording) GetLayout() string {
+	if x != nil {
+		return x.Layout
+	}
+	return ""
+}
+
 type RecordedFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Relative to the recording's location.
@@ -301,7 +364,7 @@ type RecordedFile struct {
 
 func (x *RecordedFile) Reset() {
 	*x = RecordedFile{}
-	mi := &file_adminpb_recording_proto_msgTypes[3]
+	mi := &file_adminpb_recording_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +376,7 @@ func (x *RecordedFile) String() string {
 func (*RecordedFile) ProtoMessage() {}
 
 func (x *RecordedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_recording_proto_msgTypes[3]
+	mi := &file_adminpb_recording_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +389,7 @@ func (x *RecordedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedFile.ProtoReflect.Descriptor instead.
 func (*RecordedFile) Descriptor() ([]byte, []int) {
-	return file_adminpb_recording_proto_rawDescGZIP(), []int{3}
+	return file_adminpb_recording_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RecordedFile) GetName() string {
@@ -389,7 +452,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_adminpb_recording_proto_msgTypes[4]
+	mi := &file_adminpb_recording_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +464,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_recording_proto_msgTypes[4]
+	mi := &file_adminpb_recording_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +477,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_adminpb_recording_proto_rawDescGZIP(), []int{4}
+	return file_adminpb_recording_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Span) GetFrom() *timestamppb.Timestamp {
@@ -441,7 +504,7 @@ type Vacancies struct {
 
 func (x *Vacancies) Reset() {
 	*x = Vacancies{}
-	mi := &file_adminpb_recording_proto_msgTypes[5]
+	mi := &file_adminpb_recording_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +516,7 @@ func (x *Vacancies) String() string {
 func (*Vacancies) ProtoMessage() {}
 
 func (x *Vacancies) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_recording_proto_msgTypes[5]
+	mi := &file_adminpb_recording_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +529,7 @@ func (x *Vacancies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vacancies.ProtoReflect.Descriptor instead.
 func (*Vacancies) Descriptor() ([]byte, []int) {
-	return file_adminpb_recording_proto_rawDescGZIP(), []int{5}
+	return file_adminpb_recording_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Vacancies) GetRooms() []string {
@@ -501,7 +564,7 @@ type RecorderReport struct {
 
 func (x *RecorderReport) Reset() {
 	*x = RecorderReport{}
-	mi := &file_adminpb_recording_proto_msgTypes[6]
+	mi := &file_adminpb_recording_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +576,7 @@ func (x *RecorderReport) String() string {
 func (*RecorderReport) ProtoMessage() {}
 
 func (x *RecorderReport) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_recording_proto_msgTypes[6]
+	mi := &file_adminpb_recording_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +589,7 @@ func (x *RecorderReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecorderReport.ProtoReflect.Descriptor instead.
 func (*RecorderReport) Descriptor() ([]byte, []int) {
-	return file_adminpb_recording_proto_rawDescGZIP(), []int{6}
+	return file_adminpb_recording_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecorderReport) GetRoom() string {
@@ -616,7 +679,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_adminpb_recording_proto_msgTypes[7]
+	mi := &file_adminpb_recording_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +691,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_recording_proto_msgTypes[7]
+	mi := &file_adminpb_recording_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +704,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_adminpb_recording_proto_rawDescGZIP(), []int{7}
+	return file_adminpb_recording_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Assignment) GetRecording() *Recording {
@@ -676,16 +739,19 @@ var File_adminpb_recording_proto protoreflect.FileDescriptor
 
 const file_adminpb_recording_proto_rawDesc = "" +
 	"\n" +
-	"\x17adminpb/recording.proto\x12\rlantern.admin\x1a\x1fgoogle/protobuf/timestamp.proto\"R\n" +
+	"\x17adminpb/recording.proto\x12\rlantern.admin\x1a\x1fgoogle/protobuf/timestamp.proto\"j\n" +
 	"\x0eStartRecording\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x16\n" +
-	"\x06height\x18\x03 \x01(\rR\x06height\"F\n" +
+	"\x06height\x18\x03 \x01(\rR\x06height\x12\x16\n" +
+	"\x06layout\x18\x04 \x01(\tR\x06layout\"#\n" +
+	"\tSetLayout\x12\x16\n" +
+	"\x06layout\x18\x01 \x01(\tR\x06layout\"F\n" +
 	"\n" +
 	"Recordings\x128\n" +
 	"\n" +
 	"recordings\x18\x01 \x03(\v2\x18.lantern.admin.RecordingR\n" +
-	"recordings\"\xba\x03\n" +
+	"recordings\"\xd2\x03\n" +
 	"\tRecording\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -701,7 +767,8 @@ const file_adminpb_recording_proto_rawDesc = "" +
 	" \x01(\tR\blocation\x121\n" +
 	"\x05files\x18\v \x03(\v2\x1b.lantern.admin.RecordedFileR\x05files\x12)\n" +
 	"\x05holes\x18\f \x03(\v2\x13.lantern.admin.SpanR\x05holes\x12\x1c\n" +
-	"\ttruncated\x18\r \x01(\bR\ttruncated\"\xd4\x01\n" +
+	"\ttruncated\x18\r \x01(\bR\ttruncated\x12\x16\n" +
+	"\x06layout\x18\x0e \x01(\tR\x06layout\"\xd4\x01\n" +
 	"\fRecordedFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12'\n" +
@@ -746,31 +813,32 @@ func file_adminpb_recording_proto_rawDescGZIP() []byte {
 	return file_adminpb_recording_proto_rawDescData
 }
 
-var file_adminpb_recording_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_adminpb_recording_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_adminpb_recording_proto_goTypes = []any{
 	(*StartRecording)(nil),        // 0: lantern.admin.StartRecording
-	(*Recordings)(nil),            // 1: lantern.admin.Recordings
-	(*Recording)(nil),             // 2: lantern.admin.Recording
-	(*RecordedFile)(nil),          // 3: lantern.admin.RecordedFile
-	(*Span)(nil),                  // 4: lantern.admin.Span
-	(*Vacancies)(nil),             // 5: lantern.admin.Vacancies
-	(*RecorderReport)(nil),        // 6: lantern.admin.RecorderReport
-	(*Assignment)(nil),            // 7: lantern.admin.Assignment
-	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
+	(*SetLayout)(nil),             // 1: lantern.admin.SetLayout
+	(*Recordings)(nil),            // 2: lantern.admin.Recordings
+	(*Recording)(nil),             // 3: lantern.admin.Recording
+	(*RecordedFile)(nil),          // 4: lantern.admin.RecordedFile
+	(*Span)(nil),                  // 5: lantern.admin.Span
+	(*Vacancies)(nil),             // 6: lantern.admin.Vacancies
+	(*RecorderReport)(nil),        // 7: lantern.admin.RecorderReport
+	(*Assignment)(nil),            // 8: lantern.admin.Assignment
+	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
 }
 var file_adminpb_recording_proto_depIdxs = []int32{
-	2,  // 0: lantern.admin.Recordings.recordings:type_name -> lantern.admin.Recording
-	8,  // 1: lantern.admin.Recording.started:type_name -> google.protobuf.Timestamp
-	8,  // 2: lantern.admin.Recording.stopped:type_name -> google.protobuf.Timestamp
-	3,  // 3: lantern.admin.Recording.files:type_name -> lantern.admin.RecordedFile
-	4,  // 4: lantern.admin.Recording.holes:type_name -> lantern.admin.Span
-	4,  // 5: lantern.admin.RecordedFile.span:type_name -> lantern.admin.Span
-	4,  // 6: lantern.admin.RecordedFile.holes:type_name -> lantern.admin.Span
-	8,  // 7: lantern.admin.Span.from:type_name -> google.protobuf.Timestamp
-	8,  // 8: lantern.admin.Span.to:type_name -> google.protobuf.Timestamp
-	2,  // 9: lantern.admin.RecorderReport.result:type_name -> lantern.admin.Recording
-	2,  // 10: lantern.admin.Assignment.recording:type_name -> lantern.admin.Recording
-	8,  // 11: lantern.admin.Assignment.now:type_name -> google.protobuf.Timestamp
+	3,  // 0: lantern.admin.Recordings.recordings:type_name -> lantern.admin.Recording
+	9,  // 1: lantern.admin.Recording.started:type_name -> google.protobuf.Timestamp
+	9,  // 2: lantern.admin.Recording.stopped:type_name -> google.protobuf.Timestamp
+	4,  // 3: lantern.admin.Recording.files:type_name -> lantern.admin.RecordedFile
+	5,  // 4: lantern.admin.Recording.holes:type_name -> lantern.admin.Span
+	5,  // 5: lantern.admin.RecordedFile.span:type_name -> lantern.admin.Span
+	5,  // 6: lantern.admin.RecordedFile.holes:type_name -> lantern.admin.Span
+	9,  // 7: lantern.admin.Span.from:type_name -> google.protobuf.Timestamp
+	9,  // 8: lantern.admin.Span.to:type_name -> google.protobuf.Timestamp
+	3,  // 9: lantern.admin.RecorderReport.result:type_name -> lantern.admin.Recording
+	3,  // 10: lantern.admin.Assignment.recording:type_name -> lantern.admin.Recording
+	9,  // 11: lantern.admin.Assignment.now:type_name -> google.protobuf.Timestamp
 	12, // [12:12] is the sub-list for method output_type
 	12, // [12:12] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
@@ -789,7 +857,7 @@ func file_adminpb_recording_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_adminpb_recording_proto_rawDesc), len(file_adminpb_recording_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -343,7 +343,7 @@ func (x Leave_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Leave_Reason.Descriptor instead.
 func (Leave_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{28, 0}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type End_Reason int32
@@ -397,7 +397,7 @@ func (x End_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use End_Reason.Descriptor instead.
 func (End_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{32, 0}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{31, 0}
 }
 
 type Error_Code int32
@@ -483,7 +483,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{37, 0}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{36, 0}
 }
 
 // Roster is a room's public state at one log position.
@@ -1190,7 +1190,9 @@ type Recording struct {
 	// mp4, hls, rtmp or tracks.
 	Format string `protobuf:"bytes,3,opt,name=format,proto3" json:"format,omitempty"`
 	// What is wrong with it now, or why it has failed, in words that name no server or folder.
-	Problem       string `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
+	Problem string `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
+	// speaker, grid or single. It is empty for the format tracks.
+	Layout        string `protobuf:"bytes,5,opt,name=layout,proto3" json:"layout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1253,6 +1255,13 @@ func (x *Recording) GetProblem() string {
 	return ""
 }
 
+func (x *Recording) GetLayout() string {
+	if x != nil {
+		return x.Layout
+	}
+	return ""
+}
+
 // StartRecording needs the moderate grant, and room version 5.
 type StartRecording struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1261,7 +1270,9 @@ type StartRecording struct {
 	// Of the picture, for all formats but tracks: 360, 540, 720 or 1080. The default is 720.
 	Height uint32 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	// For rtmp: the stream's URL, which only gateways can open.
-	SealedUrl     []byte `protobuf:"bytes,3,opt,name=sealed_url,json=sealedUrl,proto3" json:"sealed_url,omitempty"`
+	SealedUrl []byte `protobuf:"bytes,3,opt,name=sealed_url,json=sealedUrl,proto3" json:"sealed_url,omitempty"`
+	// As in Recording. The default is speaker. From room version 6.
+	Layout        string `protobuf:"bytes,4,opt,name=layout,proto3" json:"layout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1317,6 +1328,66 @@ func (x *StartRecording) GetSealedUrl() []byte {
 	return nil
 }
 
+func (x *StartRecording) GetLayout() string {
+	if x != nil {
+		return x.Layout
+	}
+	return ""
+}
+
+// RecordingLayout changes the layout of a recording that is running. It needs the moderate grant, and room version 6.
+type RecordingLayout struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Layout        string                 `protobuf:"bytes,2,opt,name=layout,proto3" json:"layout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordingLayout) Reset() {
+	*x = RecordingLayout{}
+	mi := &file_signalpb_room_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordingLayout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordingLayout) ProtoMessage() {}
+
+func (x *RecordingLayout) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_room_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordingLayout.ProtoReflect.Descriptor instead.
+func (*RecordingLayout) Descriptor() ([]byte, []int) {
+	return file_signalpb_room_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RecordingLayout) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *RecordingLayout) GetLayout() string {
+	if x != nil {
+		return x.Layout
+	}
+	return ""
+}
+
 type StopRecording struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1326,7 +1397,7 @@ type StopRecording struct {
 
 func (x *StopRecording) Reset() {
 	*x = StopRecording{}
-	mi := &file_signalpb_room_proto_msgTypes[10]
+	mi := &file_signalpb_room_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1409,7 @@ func (x *StopRecording) String() string {
 func (*StopRecording) ProtoMessage() {}
 
 func (x *StopRecording) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[10]
+	mi := &file_signalpb_room_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1422,7 @@ func (x *StopRecording) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopRecording.ProtoReflect.Descriptor instead.
 func (*StopRecording) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{10}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StopRecording) GetId() string {
@@ -1373,7 +1444,7 @@ type Connections struct {
 
 func (x *Connections) Reset() {
 	*x = Connections{}
-	mi := &file_signalpb_room_proto_msgTypes[11]
+	mi := &file_signalpb_room_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1456,7 @@ func (x *Connections) String() string {
 func (*Connections) ProtoMessage() {}
 
 func (x *Connections) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[11]
+	mi := &file_signalpb_room_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1469,7 @@ func (x *Connections) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Connections.ProtoReflect.Descriptor instead.
 func (*Connections) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{11}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Connections) GetConnections() []*Connection {
@@ -1445,7 +1516,7 @@ type Connection struct {
 
 func (x *Connection) Reset() {
 	*x = Connection{}
-	mi := &file_signalpb_room_proto_msgTypes[12]
+	mi := &file_signalpb_room_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1528,7 @@ func (x *Connection) String() string {
 func (*Connection) ProtoMessage() {}
 
 func (x *Connection) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[12]
+	mi := &file_signalpb_room_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1541,7 @@ func (x *Connection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Connection.ProtoReflect.Descriptor instead.
 func (*Connection) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{12}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Connection) GetParticipant() uint32 {
@@ -1570,17 +1641,15 @@ type Track struct {
 	Layers []*Layer `protobuf:"bytes,6,rep,name=layers,proto3" json:"layers,omitempty"`
 	Muted  bool     `protobuf:"varint,7,opt,name=muted,proto3" json:"muted,omitempty"`
 	// The publisher's own notes, such as a name. They cannot be changed.
-	Attributes map[string]string `protobuf:"bytes,8,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Encryption Encryption        `protobuf:"varint,9,opt,name=encryption,proto3,enum=lantern.signal.Encryption" json:"encryption,omitempty"`
-	// If set, nobody else receives the track but recorders. It needs room version 6.
-	Viewers       *Viewers `protobuf:"bytes,600,opt,name=viewers,proto3" json:"viewers,omitempty"`
+	Attributes    map[string]string `protobuf:"bytes,8,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Encryption    Encryption        `protobuf:"varint,9,opt,name=encryption,proto3,enum=lantern.signal.Encryption" json:"encryption,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Track) Reset() {
 	*x = Track{}
-	mi := &file_signalpb_room_proto_msgTypes[13]
+	mi := &file_signalpb_room_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1661,7 @@ func (x *Track) String() string {
 func (*Track) ProtoMessage() {}
 
 func (x *Track) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[13]
+	mi := &file_signalpb_room_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1674,7 @@ func (x *Track) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Track.ProtoReflect.Descriptor instead.
 func (*Track) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{13}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Track) GetId() uint32 {
@@ -1671,111 +1740,6 @@ func (x *Track) GetEncryption() Encryption {
 	return Encryption_ENCRYPTION_NONE
 }
 
-func (x *Track) GetViewers() *Viewers {
-	if x != nil {
-		return x.Viewers
-	}
-	return nil
-}
-
-type Viewers struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The worker sorts them.
-	Identities    []string `protobuf:"bytes,1,rep,name=identities,proto3" json:"identities,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Viewers) Reset() {
-	*x = Viewers{}
-	mi := &file_signalpb_room_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Viewers) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Viewers) ProtoMessage() {}
-
-func (x *Viewers) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Viewers.ProtoReflect.Descriptor instead.
-func (*Viewers) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *Viewers) GetIdentities() []string {
-	if x != nil {
-		return x.Identities
-	}
-	return nil
-}
-
-// Restrict replaces the viewers of one of the actor's tracks. Further events clear the slots of those who may no longer receive it.
-type Restrict struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Track         uint32                 `protobuf:"varint,1,opt,name=track,proto3" json:"track,omitempty"`
-	Viewers       *Viewers               `protobuf:"bytes,2,opt,name=viewers,proto3" json:"viewers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Restrict) Reset() {
-	*x = Restrict{}
-	mi := &file_signalpb_room_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Restrict) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Restrict) ProtoMessage() {}
-
-func (x *Restrict) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Restrict.ProtoReflect.Descriptor instead.
-func (*Restrict) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *Restrict) GetTrack() uint32 {
-	if x != nil {
-		return x.Track
-	}
-	return 0
-}
-
-func (x *Restrict) GetViewers() *Viewers {
-	if x != nil {
-		return x.Viewers
-	}
-	return nil
-}
-
 type Layer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if the track has one layer.
@@ -1793,7 +1757,7 @@ type Layer struct {
 
 func (x *Layer) Reset() {
 	*x = Layer{}
-	mi := &file_signalpb_room_proto_msgTypes[16]
+	mi := &file_signalpb_room_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1769,7 @@ func (x *Layer) String() string {
 func (*Layer) ProtoMessage() {}
 
 func (x *Layer) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[16]
+	mi := &file_signalpb_room_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1782,7 @@ func (x *Layer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layer.ProtoReflect.Descriptor instead.
 func (*Layer) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{16}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Layer) GetRid() string {
@@ -1928,7 +1892,7 @@ type Transport struct {
 
 func (x *Transport) Reset() {
 	*x = Transport{}
-	mi := &file_signalpb_room_proto_msgTypes[17]
+	mi := &file_signalpb_room_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +1904,7 @@ func (x *Transport) String() string {
 func (*Transport) ProtoMessage() {}
 
 func (x *Transport) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[17]
+	mi := &file_signalpb_room_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +1917,7 @@ func (x *Transport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transport.ProtoReflect.Descriptor instead.
 func (*Transport) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{17}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Transport) GetFingerprint() []byte {
@@ -2164,7 +2128,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_signalpb_room_proto_msgTypes[18]
+	mi := &file_signalpb_room_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2140,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[18]
+	mi := &file_signalpb_room_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2153,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{18}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *View) GetIdentity() string {
@@ -2219,10 +2183,10 @@ type Change struct {
 	//	*Change_Admit
 	//	*Change_StartRecording
 	//	*Change_StopRecording
+	//	*Change_RecordingLayout
 	//	*Change_Extend
 	//	*Change_GrowSlots
 	//	*Change_Move
-	//	*Change_Restrict
 	Kind          isChange_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2230,7 +2194,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_signalpb_room_proto_msgTypes[19]
+	mi := &file_signalpb_room_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2206,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[19]
+	mi := &file_signalpb_room_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2219,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{19}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Change) GetKind() isChange_Kind {
@@ -2409,6 +2373,15 @@ func (x *Change) GetStopRecording() *StopRecording {
 	return nil
 }
 
+func (x *Change) GetRecordingLayout() *RecordingLayout {
+	if x != nil {
+		if x, ok := x.Kind.(*Change_RecordingLayout); ok {
+			return x.RecordingLayout
+		}
+	}
+	return nil
+}
+
 func (x *Change) GetExtend() *Transport {
 	if x != nil {
 		if x, ok := x.Kind.(*Change_Extend); ok {
@@ -2431,15 +2404,6 @@ func (x *Change) GetMove() *Move {
 	if x != nil {
 		if x, ok := x.Kind.(*Change_Move); ok {
 			return x.Move
-		}
-	}
-	return nil
-}
-
-func (x *Change) GetRestrict() *Restrict {
-	if x != nil {
-		if x, ok := x.Kind.(*Change_Restrict); ok {
-			return x.Restrict
 		}
 	}
 	return nil
@@ -2515,6 +2479,10 @@ type Change_StopRecording struct {
 	StopRecording *StopRecording `protobuf:"bytes,161,opt,name=stop_recording,json=stopRecording,proto3,oneof"`
 }
 
+type Change_RecordingLayout struct {
+	RecordingLayout *RecordingLayout `protobuf:"bytes,162,opt,name=recording_layout,json=recordingLayout,proto3,oneof"`
+}
+
 type Change_Extend struct {
 	// Gives a transport with gateway_dtls those of these payload types and extension ids that it lacks.
 	Extend *Transport `protobuf:"bytes,170,opt,name=extend,proto3,oneof"`
@@ -2526,10 +2494,6 @@ type Change_GrowSlots struct {
 
 type Change_Move struct {
 	Move *Move `protobuf:"bytes,180,opt,name=move,proto3,oneof"`
-}
-
-type Change_Restrict struct {
-	Restrict *Restrict `protobuf:"bytes,600,opt,name=restrict,proto3,oneof"`
 }
 
 func (*Change_Publish) isChange_Kind() {}
@@ -2564,13 +2528,13 @@ func (*Change_StartRecording) isChange_Kind() {}
 
 func (*Change_StopRecording) isChange_Kind() {}
 
+func (*Change_RecordingLayout) isChange_Kind() {}
+
 func (*Change_Extend) isChange_Kind() {}
 
 func (*Change_GrowSlots) isChange_Kind() {}
 
 func (*Change_Move) isChange_Kind() {}
-
-func (*Change_Restrict) isChange_Kind() {}
 
 // Event is one entry of the room's log, less its secrets.
 type Event struct {
@@ -2595,7 +2559,6 @@ type Event struct {
 	//	*Event_Granted
 	//	*Event_Policy
 	//	*Event_Recording
-	//	*Event_Restricted
 	//	*Event_Subscribed
 	//	*Event_Reconnected
 	//	*Event_Rejected
@@ -2611,7 +2574,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_signalpb_room_proto_msgTypes[20]
+	mi := &file_signalpb_room_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2586,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[20]
+	mi := &file_signalpb_room_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2599,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{20}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Event) GetPosition() uint64 {
@@ -2784,15 +2747,6 @@ func (x *Event) GetRecording() *Recording {
 	return nil
 }
 
-func (x *Event) GetRestricted() *Restrict {
-	if x != nil {
-		if x, ok := x.Kind.(*Event_Restricted); ok {
-			return x.Restricted
-		}
-	}
-	return nil
-}
-
 func (x *Event) GetSubscribed() *Subscription {
 	if x != nil {
 		if x, ok := x.Kind.(*Event_Subscribed); ok {
@@ -2923,10 +2877,6 @@ type Event_Recording struct {
 	Recording *Recording `protobuf:"bytes,160,opt,name=recording,proto3,oneof"`
 }
 
-type Event_Restricted struct {
-	Restricted *Restrict `protobuf:"bytes,600,opt,name=restricted,proto3,oneof"`
-}
-
 type Event_Subscribed struct {
 	// The rest go only to their actor, and to holders of the full feed.
 	Subscribed *Subscription `protobuf:"bytes,14,opt,name=subscribed,proto3,oneof"`
@@ -2987,8 +2937,6 @@ func (*Event_Policy) isEvent_Kind() {}
 
 func (*Event_Recording) isEvent_Kind() {}
 
-func (*Event_Restricted) isEvent_Kind() {}
-
 func (*Event_Subscribed) isEvent_Kind() {}
 
 func (*Event_Reconnected) isEvent_Kind() {}
@@ -3018,7 +2966,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_signalpb_room_proto_msgTypes[21]
+	mi := &file_signalpb_room_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3030,7 +2978,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[21]
+	mi := &file_signalpb_room_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3043,7 +2991,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{21}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Move) GetTo() string {
@@ -3083,7 +3031,7 @@ type MoveResult struct {
 
 func (x *MoveResult) Reset() {
 	*x = MoveResult{}
-	mi := &file_signalpb_room_proto_msgTypes[22]
+	mi := &file_signalpb_room_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3095,7 +3043,7 @@ func (x *MoveResult) String() string {
 func (*MoveResult) ProtoMessage() {}
 
 func (x *MoveResult) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[22]
+	mi := &file_signalpb_room_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3108,7 +3056,7 @@ func (x *MoveResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResult.ProtoReflect.Descriptor instead.
 func (*MoveResult) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{22}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MoveResult) GetTo() string {
@@ -3148,7 +3096,7 @@ type Unpublish struct {
 
 func (x *Unpublish) Reset() {
 	*x = Unpublish{}
-	mi := &file_signalpb_room_proto_msgTypes[23]
+	mi := &file_signalpb_room_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3108,7 @@ func (x *Unpublish) String() string {
 func (*Unpublish) ProtoMessage() {}
 
 func (x *Unpublish) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[23]
+	mi := &file_signalpb_room_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3121,7 @@ func (x *Unpublish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unpublish.ProtoReflect.Descriptor instead.
 func (*Unpublish) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{23}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Unpublish) GetTrack() uint32 {
@@ -3193,7 +3141,7 @@ type Mute struct {
 
 func (x *Mute) Reset() {
 	*x = Mute{}
-	mi := &file_signalpb_room_proto_msgTypes[24]
+	mi := &file_signalpb_room_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3205,7 +3153,7 @@ func (x *Mute) String() string {
 func (*Mute) ProtoMessage() {}
 
 func (x *Mute) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[24]
+	mi := &file_signalpb_room_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3218,7 +3166,7 @@ func (x *Mute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mute.ProtoReflect.Descriptor instead.
 func (*Mute) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{24}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Mute) GetTrack() uint32 {
@@ -3251,7 +3199,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_signalpb_room_proto_msgTypes[25]
+	mi := &file_signalpb_room_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3263,7 +3211,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[25]
+	mi := &file_signalpb_room_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3276,7 +3224,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{25}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Subscription) GetSlot() uint32 {
@@ -3312,7 +3260,7 @@ type GrowSlots struct {
 
 func (x *GrowSlots) Reset() {
 	*x = GrowSlots{}
-	mi := &file_signalpb_room_proto_msgTypes[26]
+	mi := &file_signalpb_room_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3324,7 +3272,7 @@ func (x *GrowSlots) String() string {
 func (*GrowSlots) ProtoMessage() {}
 
 func (x *GrowSlots) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[26]
+	mi := &file_signalpb_room_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3337,7 +3285,7 @@ func (x *GrowSlots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowSlots.ProtoReflect.Descriptor instead.
 func (*GrowSlots) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{26}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GrowSlots) GetVideoSlots() uint32 {
@@ -3365,7 +3313,7 @@ type AddedSlots struct {
 
 func (x *AddedSlots) Reset() {
 	*x = AddedSlots{}
-	mi := &file_signalpb_room_proto_msgTypes[27]
+	mi := &file_signalpb_room_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +3325,7 @@ func (x *AddedSlots) String() string {
 func (*AddedSlots) ProtoMessage() {}
 
 func (x *AddedSlots) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[27]
+	mi := &file_signalpb_room_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,7 +3338,7 @@ func (x *AddedSlots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedSlots.ProtoReflect.Descriptor instead.
 func (*AddedSlots) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{27}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AddedSlots) GetKinds() []SlotKind {
@@ -3416,7 +3364,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_signalpb_room_proto_msgTypes[28]
+	mi := &file_signalpb_room_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3428,7 +3376,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[28]
+	mi := &file_signalpb_room_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3441,7 +3389,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{28}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Leave) GetParticipant() uint32 {
@@ -3491,7 +3439,7 @@ type Attributes struct {
 
 func (x *Attributes) Reset() {
 	*x = Attributes{}
-	mi := &file_signalpb_room_proto_msgTypes[29]
+	mi := &file_signalpb_room_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3503,7 +3451,7 @@ func (x *Attributes) String() string {
 func (*Attributes) ProtoMessage() {}
 
 func (x *Attributes) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[29]
+	mi := &file_signalpb_room_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3516,7 +3464,7 @@ func (x *Attributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attributes.ProtoReflect.Descriptor instead.
 func (*Attributes) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{29}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Attributes) GetParticipant() uint32 {
@@ -3542,7 +3490,7 @@ type Metadata struct {
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_signalpb_room_proto_msgTypes[30]
+	mi := &file_signalpb_room_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3554,7 +3502,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[30]
+	mi := &file_signalpb_room_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3567,7 +3515,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{30}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Metadata) GetValue() string {
@@ -3598,7 +3546,7 @@ type AppMessage struct {
 
 func (x *AppMessage) Reset() {
 	*x = AppMessage{}
-	mi := &file_signalpb_room_proto_msgTypes[31]
+	mi := &file_signalpb_room_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3610,7 +3558,7 @@ func (x *AppMessage) String() string {
 func (*AppMessage) ProtoMessage() {}
 
 func (x *AppMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[31]
+	mi := &file_signalpb_room_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3623,7 +3571,7 @@ func (x *AppMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppMessage.ProtoReflect.Descriptor instead.
 func (*AppMessage) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{31}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AppMessage) GetTopic() string {
@@ -3685,7 +3633,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_signalpb_room_proto_msgTypes[32]
+	mi := &file_signalpb_room_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3697,7 +3645,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[32]
+	mi := &file_signalpb_room_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3710,7 +3658,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{32}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *End) GetReason() End_Reason {
@@ -3730,7 +3678,7 @@ type Barred struct {
 
 func (x *Barred) Reset() {
 	*x = Barred{}
-	mi := &file_signalpb_room_proto_msgTypes[33]
+	mi := &file_signalpb_room_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3742,7 +3690,7 @@ func (x *Barred) String() string {
 func (*Barred) ProtoMessage() {}
 
 func (x *Barred) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[33]
+	mi := &file_signalpb_room_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3755,7 +3703,7 @@ func (x *Barred) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barred.ProtoReflect.Descriptor instead.
 func (*Barred) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{33}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Barred) GetIdentity() string {
@@ -3775,7 +3723,7 @@ type Readmit struct {
 
 func (x *Readmit) Reset() {
 	*x = Readmit{}
-	mi := &file_signalpb_room_proto_msgTypes[34]
+	mi := &file_signalpb_room_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3787,7 +3735,7 @@ func (x *Readmit) String() string {
 func (*Readmit) ProtoMessage() {}
 
 func (x *Readmit) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[34]
+	mi := &file_signalpb_room_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3800,7 +3748,7 @@ func (x *Readmit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readmit.ProtoReflect.Descriptor instead.
 func (*Readmit) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{34}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Readmit) GetIdentity() string {
@@ -3820,7 +3768,7 @@ type Reconnected struct {
 
 func (x *Reconnected) Reset() {
 	*x = Reconnected{}
-	mi := &file_signalpb_room_proto_msgTypes[35]
+	mi := &file_signalpb_room_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3832,7 +3780,7 @@ func (x *Reconnected) String() string {
 func (*Reconnected) ProtoMessage() {}
 
 func (x *Reconnected) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[35]
+	mi := &file_signalpb_room_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3845,7 +3793,7 @@ func (x *Reconnected) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconnected.ProtoReflect.Descriptor instead.
 func (*Reconnected) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{35}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Reconnected) GetExtended() bool {
@@ -3869,7 +3817,7 @@ type Moved struct {
 
 func (x *Moved) Reset() {
 	*x = Moved{}
-	mi := &file_signalpb_room_proto_msgTypes[36]
+	mi := &file_signalpb_room_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3881,7 +3829,7 @@ func (x *Moved) String() string {
 func (*Moved) ProtoMessage() {}
 
 func (x *Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[36]
+	mi := &file_signalpb_room_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3894,7 +3842,7 @@ func (x *Moved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moved.ProtoReflect.Descriptor instead.
 func (*Moved) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{36}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Moved) GetEpoch() uint64 {
@@ -3937,7 +3885,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_signalpb_room_proto_msgTypes[37]
+	mi := &file_signalpb_room_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3949,7 +3897,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[37]
+	mi := &file_signalpb_room_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3962,7 +3910,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{37}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -4115,17 +4063,22 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"STATE_LEFT\x10\x04\"7\n" +
 	"\x05Admit\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x12\n" +
-	"\x04deny\x18\x02 \x01(\bR\x04deny\"c\n" +
+	"\x04deny\x18\x02 \x01(\bR\x04deny\"{\n" +
 	"\tRecording\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
 	"\x06format\x18\x03 \x01(\tR\x06format\x12\x18\n" +
-	"\aproblem\x18\x04 \x01(\tR\aproblem\"_\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\x12\x16\n" +
+	"\x06layout\x18\x05 \x01(\tR\x06layout\"w\n" +
 	"\x0eStartRecording\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x1d\n" +
 	"\n" +
-	"sealed_url\x18\x03 \x01(\fR\tsealedUrl\"\x1f\n" +
+	"sealed_url\x18\x03 \x01(\fR\tsealedUrl\x12\x16\n" +
+	"\x06layout\x18\x04 \x01(\tR\x06layout\"9\n" +
+	"\x0fRecordingLayout\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06layout\x18\x02 \x01(\tR\x06layout\"\x1f\n" +
 	"\rStopRecording\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"~\n" +
 	"\vConnections\x12<\n" +
@@ -4148,7 +4101,7 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x11downlink_estimate\x18\n" +
 	" \x01(\rR\x10downlinkEstimate\x12\x16\n" +
 	"\x06paused\x18\v \x03(\rR\x06paused\x12\x12\n" +
-	"\x04path\x18\f \x01(\tR\x04path\"\xe3\x03\n" +
+	"\x04path\x18\f \x01(\tR\x04path\"\xaf\x03\n" +
 	"\x05Track\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\rR\vparticipant\x12.\n" +
@@ -4162,18 +4115,10 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"attributes\x12:\n" +
 	"\n" +
 	"encryption\x18\t \x01(\x0e2\x1a.lantern.signal.EncryptionR\n" +
-	"encryption\x122\n" +
-	"\aviewers\x18\xd8\x04 \x01(\v2\x17.lantern.signal.ViewersR\aviewers\x1a=\n" +
+	"encryption\x1a=\n" +
 	"\x0fAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\")\n" +
-	"\aViewers\x12\x1e\n" +
-	"\n" +
-	"identities\x18\x01 \x03(\tR\n" +
-	"identities\"S\n" +
-	"\bRestrict\x12\x14\n" +
-	"\x05track\x18\x01 \x01(\rR\x05track\x121\n" +
-	"\aviewers\x18\x02 \x01(\v2\x17.lantern.signal.ViewersR\aviewers\"\x90\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x90\x01\n" +
 	"\x05Layer\x12\x10\n" +
 	"\x03rid\x18\x01 \x01(\tR\x03rid\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\rR\x05width\x12\x16\n" +
@@ -4218,7 +4163,7 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\rfollows_moves\x18\xb4\x01 \x01(\bR\ffollowsMovesB\x0f\n" +
 	"\r_talker_slots\"\"\n" +
 	"\x04View\x12\x1a\n" +
-	"\bidentity\x18\x01 \x01(\tR\bidentity\"\xe5\b\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\"\xfb\b\n" +
 	"\x06Change\x121\n" +
 	"\apublish\x18\x01 \x01(\v2\x15.lantern.signal.TrackH\x00R\apublish\x129\n" +
 	"\tunpublish\x18\x02 \x01(\v2\x19.lantern.signal.UnpublishH\x00R\tunpublish\x12*\n" +
@@ -4238,14 +4183,13 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x06policy\x18\r \x01(\v2\x16.lantern.signal.PolicyH\x00R\x06policy\x12-\n" +
 	"\x05admit\x18\x0e \x01(\v2\x15.lantern.signal.AdmitH\x00R\x05admit\x12J\n" +
 	"\x0fstart_recording\x18\xa0\x01 \x01(\v2\x1e.lantern.signal.StartRecordingH\x00R\x0estartRecording\x12G\n" +
-	"\x0estop_recording\x18\xa1\x01 \x01(\v2\x1d.lantern.signal.StopRecordingH\x00R\rstopRecording\x124\n" +
+	"\x0estop_recording\x18\xa1\x01 \x01(\v2\x1d.lantern.signal.StopRecordingH\x00R\rstopRecording\x12M\n" +
+	"\x10recording_layout\x18\xa2\x01 \x01(\v2\x1f.lantern.signal.RecordingLayoutH\x00R\x0frecordingLayout\x124\n" +
 	"\x06extend\x18\xaa\x01 \x01(\v2\x19.lantern.signal.TransportH\x00R\x06extend\x12;\n" +
 	"\n" +
 	"grow_slots\x18\x9a\x03 \x01(\v2\x19.lantern.signal.GrowSlotsH\x00R\tgrowSlots\x12+\n" +
-	"\x04move\x18\xb4\x01 \x01(\v2\x14.lantern.signal.MoveH\x00R\x04move\x127\n" +
-	"\brestrict\x18\xd8\x04 \x01(\v2\x18.lantern.signal.RestrictH\x00R\brestrictB\x06\n" +
-	"\x04kind\"\x9f\n" +
-	"\n" +
+	"\x04move\x18\xb4\x01 \x01(\v2\x14.lantern.signal.MoveH\x00R\x04moveB\x06\n" +
+	"\x04kind\"\xe2\t\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\rR\x05actor\x12\x18\n" +
@@ -4265,10 +4209,7 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x05moved\x18\r \x01(\v2\x15.lantern.signal.MovedH\x00R\x05moved\x123\n" +
 	"\agranted\x18\x13 \x01(\v2\x17.lantern.signal.GrantedH\x00R\agranted\x120\n" +
 	"\x06policy\x18\x14 \x01(\v2\x16.lantern.signal.PolicyH\x00R\x06policy\x12:\n" +
-	"\trecording\x18\xa0\x01 \x01(\v2\x19.lantern.signal.RecordingH\x00R\trecording\x12;\n" +
-	"\n" +
-	"restricted\x18\xd8\x04 \x01(\v2\x18.lantern.signal.RestrictH\x00R\n" +
-	"restricted\x12>\n" +
+	"\trecording\x18\xa0\x01 \x01(\v2\x19.lantern.signal.RecordingH\x00R\trecording\x12>\n" +
 	"\n" +
 	"subscribed\x18\x0e \x01(\v2\x1c.lantern.signal.SubscriptionH\x00R\n" +
 	"subscribed\x12?\n" +
@@ -4421,131 +4362,127 @@ func file_signalpb_room_proto_rawDescGZIP() []byte {
 }
 
 var file_signalpb_room_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_signalpb_room_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_signalpb_room_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_signalpb_room_proto_goTypes = []any{
-	(Source)(0),            // 0: lantern.signal.Source
-	(Codec)(0),             // 1: lantern.signal.Codec
-	(Encryption)(0),        // 2: lantern.signal.Encryption
-	(SlotKind)(0),          // 3: lantern.signal.SlotKind
-	(Guest_State)(0),       // 4: lantern.signal.Guest.State
-	(Leave_Reason)(0),      // 5: lantern.signal.Leave.Reason
-	(End_Reason)(0),        // 6: lantern.signal.End.Reason
-	(Error_Code)(0),        // 7: lantern.signal.Error.Code
-	(*Roster)(nil),         // 8: lantern.signal.Roster
-	(*Participant)(nil),    // 9: lantern.signal.Participant
-	(*Grants)(nil),         // 10: lantern.signal.Grants
-	(*GrantsChange)(nil),   // 11: lantern.signal.GrantsChange
-	(*Granted)(nil),        // 12: lantern.signal.Granted
-	(*Policy)(nil),         // 13: lantern.signal.Policy
-	(*Guest)(nil),          // 14: lantern.signal.Guest
-	(*Admit)(nil),          // 15: lantern.signal.Admit
-	(*Recording)(nil),      // 16: lantern.signal.Recording
-	(*StartRecording)(nil), // 17: lantern.signal.StartRecording
-	(*StopRecording)(nil),  // 18: lantern.signal.StopRecording
-	(*Connections)(nil),    // 19: lantern.signal.Connections
-	(*Connection)(nil),     // 20: lantern.signal.Connection
-	(*Track)(nil),          // 21: lantern.signal.Track
-	(*Viewers)(nil),        // 22: lantern.signal.Viewers
-	(*Restrict)(nil),       // 23: lantern.signal.Restrict
-	(*Layer)(nil),          // 24: lantern.signal.Layer
-	(*Transport)(nil),      // 25: lantern.signal.Transport
-	(*View)(nil),           // 26: lantern.signal.View
-	(*Change)(nil),         // 27: lantern.signal.Change
-	(*Event)(nil),          // 28: lantern.signal.Event
-	(*Move)(nil),           // 29: lantern.signal.Move
-	(*MoveResult)(nil),     // 30: lantern.signal.MoveResult
-	(*Unpublish)(nil),      // 31: lantern.signal.Unpublish
-	(*Mute)(nil),           // 32: lantern.signal.Mute
-	(*Subscription)(nil),   // 33: lantern.signal.Subscription
-	(*GrowSlots)(nil),      // 34: lantern.signal.GrowSlots
-	(*AddedSlots)(nil),     // 35: lantern.signal.AddedSlots
-	(*Leave)(nil),          // 36: lantern.signal.Leave
-	(*Attributes)(nil),     // 37: lantern.signal.Attributes
-	(*Metadata)(nil),       // 38: lantern.signal.Metadata
-	(*AppMessage)(nil),     // 39: lantern.signal.AppMessage
-	(*End)(nil),            // 40: lantern.signal.End
-	(*Barred)(nil),         // 41: lantern.signal.Barred
-	(*Readmit)(nil),        // 42: lantern.signal.Readmit
-	(*Reconnected)(nil),    // 43: lantern.signal.Reconnected
-	(*Moved)(nil),          // 44: lantern.signal.Moved
-	(*Error)(nil),          // 45: lantern.signal.Error
-	nil,                    // 46: lantern.signal.Participant.AttributesEntry
-	nil,                    // 47: lantern.signal.Track.AttributesEntry
-	nil,                    // 48: lantern.signal.Attributes.ValuesEntry
-	(*Summary)(nil),        // 49: lantern.signal.Summary
+	(Source)(0),             // 0: lantern.signal.Source
+	(Codec)(0),              // 1: lantern.signal.Codec
+	(Encryption)(0),         // 2: lantern.signal.Encryption
+	(SlotKind)(0),           // 3: lantern.signal.SlotKind
+	(Guest_State)(0),        // 4: lantern.signal.Guest.State
+	(Leave_Reason)(0),       // 5: lantern.signal.Leave.Reason
+	(End_Reason)(0),         // 6: lantern.signal.End.Reason
+	(Error_Code)(0),         // 7: lantern.signal.Error.Code
+	(*Roster)(nil),          // 8: lantern.signal.Roster
+	(*Participant)(nil),     // 9: lantern.signal.Participant
+	(*Grants)(nil),          // 10: lantern.signal.Grants
+	(*GrantsChange)(nil),    // 11: lantern.signal.GrantsChange
+	(*Granted)(nil),         // 12: lantern.signal.Granted
+	(*Policy)(nil),          // 13: lantern.signal.Policy
+	(*Guest)(nil),           // 14: lantern.signal.Guest
+	(*Admit)(nil),           // 15: lantern.signal.Admit
+	(*Recording)(nil),       // 16: lantern.signal.Recording
+	(*StartRecording)(nil),  // 17: lantern.signal.StartRecording
+	(*RecordingLayout)(nil), // 18: lantern.signal.RecordingLayout
+	(*StopRecording)(nil),   // 19: lantern.signal.StopRecording
+	(*Connections)(nil),     // 20: lantern.signal.Connections
+	(*Connection)(nil),      // 21: lantern.signal.Connection
+	(*Track)(nil),           // 22: lantern.signal.Track
+	(*Layer)(nil),           // 23: lantern.signal.Layer
+	(*Transport)(nil),       // 24: lantern.signal.Transport
+	(*View)(nil),            // 25: lantern.signal.View
+	(*Change)(nil),          // 26: lantern.signal.Change
+	(*Event)(nil),           // 27: lantern.signal.Event
+	(*Move)(nil),            // 28: lantern.signal.Move
+	(*MoveResult)(nil),      // 29: lantern.signal.MoveResult
+	(*Unpublish)(nil),       // 30: lantern.signal.Unpublish
+	(*Mute)(nil),            // 31: lantern.signal.Mute
+	(*Subscription)(nil),    // 32: lantern.signal.Subscription
+	(*GrowSlots)(nil),       // 33: lantern.signal.GrowSlots
+	(*AddedSlots)(nil),      // 34: lantern.signal.AddedSlots
+	(*Leave)(nil),           // 35: lantern.signal.Leave
+	(*Attributes)(nil),      // 36: lantern.signal.Attributes
+	(*Metadata)(nil),        // 37: lantern.signal.Metadata
+	(*AppMessage)(nil),      // 38: lantern.signal.AppMessage
+	(*End)(nil),             // 39: lantern.signal.End
+	(*Barred)(nil),          // 40: lantern.signal.Barred
+	(*Readmit)(nil),         // 41: lantern.signal.Readmit
+	(*Reconnected)(nil),     // 42: lantern.signal.Reconnected
+	(*Moved)(nil),           // 43: lantern.signal.Moved
+	(*Error)(nil),           // 44: lantern.signal.Error
+	nil,                     // 45: lantern.signal.Participant.AttributesEntry
+	nil,                     // 46: lantern.signal.Track.AttributesEntry
+	nil,                     // 47: lantern.signal.Attributes.ValuesEntry
+	(*Summary)(nil),         // 48: lantern.signal.Summary
 }
 var file_signalpb_room_proto_depIdxs = []int32{
 	9,  // 0: lantern.signal.Roster.participants:type_name -> lantern.signal.Participant
-	21, // 1: lantern.signal.Roster.tracks:type_name -> lantern.signal.Track
+	22, // 1: lantern.signal.Roster.tracks:type_name -> lantern.signal.Track
 	13, // 2: lantern.signal.Roster.policy:type_name -> lantern.signal.Policy
 	16, // 3: lantern.signal.Roster.recordings:type_name -> lantern.signal.Recording
-	46, // 4: lantern.signal.Participant.attributes:type_name -> lantern.signal.Participant.AttributesEntry
+	45, // 4: lantern.signal.Participant.attributes:type_name -> lantern.signal.Participant.AttributesEntry
 	10, // 5: lantern.signal.Participant.grants:type_name -> lantern.signal.Grants
 	10, // 6: lantern.signal.Granted.grants:type_name -> lantern.signal.Grants
 	4,  // 7: lantern.signal.Guest.state:type_name -> lantern.signal.Guest.State
-	20, // 8: lantern.signal.Connections.connections:type_name -> lantern.signal.Connection
-	49, // 9: lantern.signal.Connections.summary:type_name -> lantern.signal.Summary
+	21, // 8: lantern.signal.Connections.connections:type_name -> lantern.signal.Connection
+	48, // 9: lantern.signal.Connections.summary:type_name -> lantern.signal.Summary
 	0,  // 10: lantern.signal.Track.source:type_name -> lantern.signal.Source
 	1,  // 11: lantern.signal.Track.codec:type_name -> lantern.signal.Codec
-	24, // 12: lantern.signal.Track.layers:type_name -> lantern.signal.Layer
-	47, // 13: lantern.signal.Track.attributes:type_name -> lantern.signal.Track.AttributesEntry
+	23, // 12: lantern.signal.Track.layers:type_name -> lantern.signal.Layer
+	46, // 13: lantern.signal.Track.attributes:type_name -> lantern.signal.Track.AttributesEntry
 	2,  // 14: lantern.signal.Track.encryption:type_name -> lantern.signal.Encryption
-	22, // 15: lantern.signal.Track.viewers:type_name -> lantern.signal.Viewers
-	22, // 16: lantern.signal.Restrict.viewers:type_name -> lantern.signal.Viewers
-	2,  // 17: lantern.signal.Transport.encryption:type_name -> lantern.signal.Encryption
-	26, // 18: lantern.signal.Transport.view:type_name -> lantern.signal.View
-	21, // 19: lantern.signal.Change.publish:type_name -> lantern.signal.Track
-	31, // 20: lantern.signal.Change.unpublish:type_name -> lantern.signal.Unpublish
-	32, // 21: lantern.signal.Change.mute:type_name -> lantern.signal.Mute
-	33, // 22: lantern.signal.Change.subscribe:type_name -> lantern.signal.Subscription
-	36, // 23: lantern.signal.Change.leave:type_name -> lantern.signal.Leave
-	25, // 24: lantern.signal.Change.reconnect:type_name -> lantern.signal.Transport
-	37, // 25: lantern.signal.Change.attributes:type_name -> lantern.signal.Attributes
-	38, // 26: lantern.signal.Change.metadata:type_name -> lantern.signal.Metadata
-	39, // 27: lantern.signal.Change.message:type_name -> lantern.signal.AppMessage
-	40, // 28: lantern.signal.Change.end:type_name -> lantern.signal.End
-	42, // 29: lantern.signal.Change.readmit:type_name -> lantern.signal.Readmit
-	11, // 30: lantern.signal.Change.grants:type_name -> lantern.signal.GrantsChange
-	13, // 31: lantern.signal.Change.policy:type_name -> lantern.signal.Policy
-	15, // 32: lantern.signal.Change.admit:type_name -> lantern.signal.Admit
-	17, // 33: lantern.signal.Change.start_recording:type_name -> lantern.signal.StartRecording
-	18, // 34: lantern.signal.Change.stop_recording:type_name -> lantern.signal.StopRecording
-	25, // 35: lantern.signal.Change.extend:type_name -> lantern.signal.Transport
-	34, // 36: lantern.signal.Change.grow_slots:type_name -> lantern.signal.GrowSlots
-	29, // 37: lantern.signal.Change.move:type_name -> lantern.signal.Move
-	23, // 38: lantern.signal.Change.restrict:type_name -> lantern.signal.Restrict
-	9,  // 39: lantern.signal.Event.joined:type_name -> lantern.signal.Participant
-	36, // 40: lantern.signal.Event.left:type_name -> lantern.signal.Leave
-	21, // 41: lantern.signal.Event.published:type_name -> lantern.signal.Track
-	31, // 42: lantern.signal.Event.unpublished:type_name -> lantern.signal.Unpublish
-	32, // 43: lantern.signal.Event.muted:type_name -> lantern.signal.Mute
-	37, // 44: lantern.signal.Event.attributes:type_name -> lantern.signal.Attributes
-	38, // 45: lantern.signal.Event.metadata:type_name -> lantern.signal.Metadata
-	39, // 46: lantern.signal.Event.message:type_name -> lantern.signal.AppMessage
-	40, // 47: lantern.signal.Event.ended:type_name -> lantern.signal.End
-	44, // 48: lantern.signal.Event.moved:type_name -> lantern.signal.Moved
-	12, // 49: lantern.signal.Event.granted:type_name -> lantern.signal.Granted
-	13, // 50: lantern.signal.Event.policy:type_name -> lantern.signal.Policy
-	16, // 51: lantern.signal.Event.recording:type_name -> lantern.signal.Recording
-	23, // 52: lantern.signal.Event.restricted:type_name -> lantern.signal.Restrict
-	33, // 53: lantern.signal.Event.subscribed:type_name -> lantern.signal.Subscription
-	43, // 54: lantern.signal.Event.reconnected:type_name -> lantern.signal.Reconnected
-	45, // 55: lantern.signal.Event.rejected:type_name -> lantern.signal.Error
-	42, // 56: lantern.signal.Event.readmitted:type_name -> lantern.signal.Readmit
-	41, // 57: lantern.signal.Event.barred:type_name -> lantern.signal.Barred
-	14, // 58: lantern.signal.Event.guest:type_name -> lantern.signal.Guest
-	35, // 59: lantern.signal.Event.slots_grown:type_name -> lantern.signal.AddedSlots
-	30, // 60: lantern.signal.Event.move_result:type_name -> lantern.signal.MoveResult
-	3,  // 61: lantern.signal.AddedSlots.kinds:type_name -> lantern.signal.SlotKind
-	5,  // 62: lantern.signal.Leave.reason:type_name -> lantern.signal.Leave.Reason
-	48, // 63: lantern.signal.Attributes.values:type_name -> lantern.signal.Attributes.ValuesEntry
-	6,  // 64: lantern.signal.End.reason:type_name -> lantern.signal.End.Reason
-	7,  // 65: lantern.signal.Error.code:type_name -> lantern.signal.Error.Code
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	2,  // 15: lantern.signal.Transport.encryption:type_name -> lantern.signal.Encryption
+	25, // 16: lantern.signal.Transport.view:type_name -> lantern.signal.View
+	22, // 17: lantern.signal.Change.publish:type_name -> lantern.signal.Track
+	30, // 18: lantern.signal.Change.unpublish:type_name -> lantern.signal.Unpublish
+	31, // 19: lantern.signal.Change.mute:type_name -> lantern.signal.Mute
+	32, // 20: lantern.signal.Change.subscribe:type_name -> lantern.signal.Subscription
+	35, // 21: lantern.signal.Change.leave:type_name -> lantern.signal.Leave
+	24, // 22: lantern.signal.Change.reconnect:type_name -> lantern.signal.Transport
+	36, // 23: lantern.signal.Change.attributes:type_name -> lantern.signal.Attributes
+	37, // 24: lantern.signal.Change.metadata:type_name -> lantern.signal.Metadata
+	38, // 25: lantern.signal.Change.message:type_name -> lantern.signal.AppMessage
+	39, // 26: lantern.signal.Change.end:type_name -> lantern.signal.End
+	41, // 27: lantern.signal.Change.readmit:type_name -> lantern.signal.Readmit
+	11, // 28: lantern.signal.Change.grants:type_name -> lantern.signal.GrantsChange
+	13, // 29: lantern.signal.Change.policy:type_name -> lantern.signal.Policy
+	15, // 30: lantern.signal.Change.admit:type_name -> lantern.signal.Admit
+	17, // 31: lantern.signal.Change.start_recording:type_name -> lantern.signal.StartRecording
+	19, // 32: lantern.signal.Change.stop_recording:type_name -> lantern.signal.StopRecording
+	18, // 33: lantern.signal.Change.recording_layout:type_name -> lantern.signal.RecordingLayout
+	24, // 34: lantern.signal.Change.extend:type_name -> lantern.signal.Transport
+	33, // 35: lantern.signal.Change.grow_slots:type_name -> lantern.signal.GrowSlots
+	28, // 36: lantern.signal.Change.move:type_name -> lantern.signal.Move
+	9,  // 37: lantern.signal.Event.joined:type_name -> lantern.signal.Participant
+	35, // 38: lantern.signal.Event.left:type_name -> lantern.signal.Leave
+	22, // 39: lantern.signal.Event.published:type_name -> lantern.signal.Track
+	30, // 40: lantern.signal.Event.unpublished:type_name -> lantern.signal.Unpublish
+	31, // 41: lantern.signal.Event.muted:type_name -> lantern.signal.Mute
+	36, // 42: lantern.signal.Event.attributes:type_name -> lantern.signal.Attributes
+	37, // 43: lantern.signal.Event.metadata:type_name -> lantern.signal.Metadata
+	38, // 44: lantern.signal.Event.message:type_name -> lantern.signal.AppMessage
+	39, // 45: lantern.signal.Event.ended:type_name -> lantern.signal.End
+	43, // 46: lantern.signal.Event.moved:type_name -> lantern.signal.Moved
+	12, // 47: lantern.signal.Event.granted:type_name -> lantern.signal.Granted
+	13, // 48: lantern.signal.Event.policy:type_name -> lantern.signal.Policy
+	16, // 49: lantern.signal.Event.recording:type_name -> lantern.signal.Recording
+	32, // 50: lantern.signal.Event.subscribed:type_name -> lantern.signal.Subscription
+	42, // 51: lantern.signal.Event.reconnected:type_name -> lantern.signal.Reconnected
+	44, // 52: lantern.signal.Event.rejected:type_name -> lantern.signal.Error
+	41, // 53: lantern.signal.Event.readmitted:type_name -> lantern.signal.Readmit
+	40, // 54: lantern.signal.Event.barred:type_name -> lantern.signal.Barred
+	14, // 55: lantern.signal.Event.guest:type_name -> lantern.signal.Guest
+	34, // 56: lantern.signal.Event.slots_grown:type_name -> lantern.signal.AddedSlots
+	29, // 57: lantern.signal.Event.move_result:type_name -> lantern.signal.MoveResult
+	3,  // 58: lantern.signal.AddedSlots.kinds:type_name -> lantern.signal.SlotKind
+	5,  // 59: lantern.signal.Leave.reason:type_name -> lantern.signal.Leave.Reason
+	47, // 60: lantern.signal.Attributes.values:type_name -> lantern.signal.Attributes.ValuesEntry
+	6,  // 61: lantern.signal.End.reason:type_name -> lantern.signal.End.Reason
+	7,  // 62: lantern.signal.Error.code:type_name -> lantern.signal.Error.Code
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_room_proto_init() }
@@ -4557,8 +4494,8 @@ func file_signalpb_room_proto_init() {
 	file_signalpb_room_proto_msgTypes[2].OneofWrappers = []any{}
 	file_signalpb_room_proto_msgTypes[3].OneofWrappers = []any{}
 	file_signalpb_room_proto_msgTypes[5].OneofWrappers = []any{}
-	file_signalpb_room_proto_msgTypes[17].OneofWrappers = []any{}
-	file_signalpb_room_proto_msgTypes[19].OneofWrappers = []any{
+	file_signalpb_room_proto_msgTypes[16].OneofWrappers = []any{}
+	file_signalpb_room_proto_msgTypes[18].OneofWrappers = []any{
 		(*Change_Publish)(nil),
 		(*Change_Unpublish)(nil),
 		(*Change_Mute)(nil),
@@ -4575,12 +4512,12 @@ func file_signalpb_room_proto_init() {
 		(*Change_Admit)(nil),
 		(*Change_StartRecording)(nil),
 		(*Change_StopRecording)(nil),
+		(*Change_RecordingLayout)(nil),
 		(*Change_Extend)(nil),
 		(*Change_GrowSlots)(nil),
 		(*Change_Move)(nil),
-		(*Change_Restrict)(nil),
 	}
-	file_signalpb_room_proto_msgTypes[20].OneofWrappers = []any{
+	file_signalpb_room_proto_msgTypes[19].OneofWrappers = []any{
 		(*Event_Joined)(nil),
 		(*Event_Left)(nil),
 		(*Event_Published)(nil),
@@ -4594,7 +4531,6 @@ func file_signalpb_room_proto_init() {
 		(*Event_Granted)(nil),
 		(*Event_Policy)(nil),
 		(*Event_Recording)(nil),
-		(*Event_Restricted)(nil),
 		(*Event_Subscribed)(nil),
 		(*Event_Reconnected)(nil),
 		(*Event_Rejected)(nil),
@@ -4610,7 +4546,7 @@ func file_signalpb_room_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_signalpb_room_proto_rawDesc), len(file_signalpb_room_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   41,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

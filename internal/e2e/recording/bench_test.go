@@ -4,6 +4,7 @@ package recording
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -34,13 +35,36 @@ func BenchmarkRecording(b *testing.B) {
 				}
 			}
 			for _, format := range []string{"mp4", "tracks"} {
-				m.measure(format)
+				m.measure(&adminpb.StartRecording{Format: format})
 			}
 		})
 	}
 }
 
-func (m *meeting) measure(format string) {
+// BenchmarkNinePeople records each layout at 720p, of cameras that send three layers, and of those that send only the largest.
+func BenchmarkNinePeople(b *testing.B) {
+	layers := []client.Layer{{Width: 320, Height: 180, Bitrate: 150_000}, {Width: 640, Height: 360, Bitrate: 500_000}, {Width: 1280, Height: 720, Bitrate: 1_500_000}}
+	for _, sent := range [][]client.Layer{layers, layers[2:]} {
+		b.Run(fmt.Sprint(len(sent), " layers"), func(b *testing.B) {
+			m := newMeeting(b, cluster.Config{Recorders: 1}, nil)
+			var clips [][][]byte
+			for _, l := range sent {
+				clips = append(clips, clip(b, fmt.Sprintf("testsrc2=1280x720:30,scale=%d:%d -c:v libvpx -auto-alt-ref 0 -b:v %d", l.Width, l.Height, l.Bitrate)))
+			}
+			for i, name := range []string{"Ada Lovelace", "李雷", "محمد الخوارزمي", "שרה כהן", "प्रिया शर्मा", "Анна Ёлкина", "สมชาย ใจดี", `{\b1}100% \N'x';`, "김민준 さくら"} {
+				p := m.enter(name)
+				p.quiet.Store(i > 0)
+				p.hum(adaPitch)
+				p.play(client.TrackConfig{Source: signalpb.Source_SOURCE_CAMERA, Layers: sent}, clips...)
+			}
+			for _, layout := range []string{"grid", "speaker"} {
+				m.measure(&adminpb.StartRecording{Format: "mp4", Layout: layout})
+			}
+		})
+	}
+}
+
+func (m *meeting) measure(wish *adminpb.StartRecording) {
 	pid, _ := m.cluster.Process("rec1").PID()
 	// The kernel counts in hundredths of a second, and adds ffmpeg's share once that has ended.
 	used := func() (own, children float64) {
@@ -59,12 +83,15 @@ func (m *meeting) measure(format string) {
 	var id string
 	var r *adminpb.Recording
 	own, children := used()
-	start := timed(func() { id = m.start(&adminpb.StartRecording{Format: format}) })
+	start := timed(func() { id = m.start(wish) })
 	active := timed(func() { m.awaitState("active", id) })
 	time.Sleep(length - active)
 	get, stop := timed(func() { m.get(id) }), timed(func() { m.stop(id) })
 	finish := timed(func() { r = m.awaitEnd(id, unbroken) })
 	ownAfter, childrenAfter := used()
+	if keep := os.Getenv("KEEP_RECORDINGS"); keep != "" { // A folder, for looking at them.
+		check(m, os.CopyFS(filepath.Join(keep, id), os.DirFS(r.Location)))
+	}
 	var size uint64
 	var first, last time.Duration = length, 0
 	holes := len(r.Holes)
@@ -72,7 +99,7 @@ func (m *meeting) measure(format string) {
 		began := file.Span.GetFrom().AsTime().Sub(r.Started.AsTime()).Round(time.Millisecond)
 		size, holes, first, last = size+file.Size, holes+len(file.Holes), min(first, began), max(last, began)
 	}
-	_, _ = fmt.Fprintf(m.Output(), "%s: calls %v %v %v; media from %v to %v; active %v; finished %v; cores %.2f + %.2f; %d files, %d MB, %d holes\n", format, start, get, stop,
+	_, _ = fmt.Fprintf(m.Output(), "%s: calls %v %v %v; media from %v to %v; active %v; finished %v; cores %.2f + %.2f; %d files, %d MB, %d holes\n", wish.Format+" "+wish.Layout, start, get, stop,
 		first, last, active, finish, (ownAfter-own)/length.Seconds(), (childrenAfter-children)/length.Seconds(), len(r.Files), size/1e6, holes)
 }
 

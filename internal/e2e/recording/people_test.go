@@ -83,15 +83,18 @@ func (p *person) show(source signalpb.Source, colour, size string, h264 bool) *c
 	return p.play(client.TrackConfig{Source: source, H264: h264}, frames)
 }
 
-func (p *person) play(cfg client.TrackConfig, frames [][]byte) *client.Track {
+// play takes the frames of each layer.
+func (p *person) play(cfg client.TrackConfig, layers ...[][]byte) *client.Track {
 	track, published := p.Publish(cfg)
 	check(p, published.Wait(p.deadline()))
-	origin, rate, ctx := time.Now().Truncate(time.Second), len(frames), p.Context()
+	origin, rate, ctx := time.Now().Truncate(time.Second), len(layers[0]), p.Context()
 	go func() {
 		for n := int(time.Since(origin).Seconds()*float64(rate)) + 1; ctx.Err() == nil; n++ {
 			at := time.Duration(n) * time.Second / time.Duration(rate)
 			time.Sleep(time.Until(origin.Add(at)))
-			_ = track.Write(client.Sample{Data: frames[n%rate], Time: at, Level: map[bool]uint8{false: 20, true: 90}[p.quiet.Load()]})
+			for layer, frames := range layers {
+				_ = track.Write(client.Sample{Data: frames[n%rate], Layer: layer, Time: at, Level: map[bool]uint8{false: 20, true: 90}[p.quiet.Load()]})
+			}
 		}
 	}()
 	return track

@@ -4,6 +4,7 @@ package recording
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"math/cmplx"
 	"path/filepath"
@@ -25,7 +26,13 @@ const (
 // look returns a file's colour at each step from its time 0: r, g, b, w for white, or - for black.
 func look(t testing.TB, path string) (colours []byte) {
 	t.Helper()
-	for rgb := range slices.Chunk(decode(t, path, "-an -vf crop=16:16,fps=100:start_time=0,scale=1:1 -pix_fmt rgb24 -f rawvideo"), 3) {
+	return lookAt(t, path, 0.5, 0.5)
+}
+
+// lookAt is look for a place, as shares of the picture's width and height.
+func lookAt(t testing.TB, path string, x, y float64) (colours []byte) {
+	t.Helper()
+	for rgb := range slices.Chunk(decode(t, path, fmt.Sprintf("-an -vf crop=16:16:iw*%v-8:ih*%v-8", x, y)+",fps=100:start_time=0,scale=1:1 -pix_fmt rgb24 -f rawvideo"), 3) {
 		colours = append(colours, "-bg?r??w"[rgb[0]>>7<<2|rgb[1]>>7<<1|rgb[2]>>7])
 	}
 	return colours

@@ -40,35 +40,6 @@ func TestEachFormatHoldsThroughAWorkersKillAndDrain(t *testing.T) {
 	}
 }
 
-func TestTheProgrammeShowsTheScreenOrElseTheTalker(t *testing.T) {
-	t.Parallel()
-	m := newMeeting(t, cluster.Config{Recorders: 1}, nil)
-	ada, bob := m.converse()
-	started := m.host.StartRecording("mp4")
-	check(t, started.Wait(m.deadline()))
-	id := m.host.Roster().Recordings[0].Id
-	m.awaitState("active", id)
-	const scene = 2 * time.Second
-	ada.quiet.Store(true)
-	bob.quiet.Store(false)
-	time.Sleep(2 * scene)
-	screen := ada.show(signalpb.Source_SOURCE_SCREEN, "lime", "302x700", false)
-	time.Sleep(scene)
-	check(t, screen.Unpublish().Wait(m.deadline()))
-	time.Sleep(scene)
-	for _, track := range m.host.Roster().Tracks {
-		if track.Source == signalpb.Source_SOURCE_CAMERA {
-			check(t, m.host.Mute(track.Id).Wait(m.deadline()))
-		}
-	}
-	time.Sleep(scene / 2)
-	check(t, m.host.StopRecording(id).Wait(m.deadline()))
-	r := m.awaitEnd(id, unbroken)
-	if got := strings.TrimPrefix(scenes(look(t, filepath.Join(r.Location, "recording.mp4"))), "-"); got != "rbgb-" || r.StartedBy != "host" {
-		t.Errorf("the programme of %q shows %q, want red, blue, green, blue and black", r.StartedBy, got)
-	}
-}
-
 func TestAStreamOutlastsItsServerAndKeepsItsKeySecret(t *testing.T) {
 	t.Parallel()
 	server, url := newRTMPServer(t)

@@ -33,7 +33,7 @@ func watchedFFmpeg(t *testing.T, pattern string) (program string, signal func(sy
 
 func TestAnFFmpegThatDiesOrStandsStillLosesNothing(t *testing.T) {
 	t.Parallel()
-	for role, pattern := range map[string]string{"encoder": "*libx264*"} {
+	for role, pattern := range map[string]string{"encoder": "*libx264*", "decoder": "*ivf*"} {
 		t.Run(role, func(t *testing.T) {
 			t.Parallel()
 			program, signal := watchedFFmpeg(t, pattern)

@@ -56,10 +56,11 @@ var operations = map[string]struct {
 	"POST /v1/rooms/{room}/guests/{identity}/admit":             {"admitGuest", "Let a guest in from the waiting room", nil},
 	"POST /v1/rooms/{room}/guests/{identity}/deny":              {"denyGuest", "Turn a guest away", nil},
 
-	"POST /v1/rooms/{room}/recordings":                  {"startRecording", "Record the meeting, or stream it out", &adminpb.StartRecording{}},
-	"POST /v1/rooms/{room}/recordings/{recording}/stop": {"stopRecording", "Stop a recording", nil},
-	"GET /v1/recordings":                                {"listRecordings", "List a room's recordings", nil},
-	"GET /v1/recordings/{recording}":                    {"getRecording", "Show one recording", nil},
+	"POST /v1/rooms/{room}/recordings":                   {"startRecording", "Record the meeting, or stream it out", &adminpb.StartRecording{}},
+	"POST /v1/rooms/{room}/recordings/{recording}/stop":  {"stopRecording", "Stop a recording", nil},
+	"PUT /v1/rooms/{room}/recordings/{recording}/layout": {"setRecordingLayout", "Change a recording's layout", &adminpb.SetLayout{}},
+	"GET /v1/recordings":                                 {"listRecordings", "List a room's recordings", nil},
+	"GET /v1/recordings/{recording}":                     {"getRecording", "Show one recording", nil},
 }
 
 var parameters = map[string]string{

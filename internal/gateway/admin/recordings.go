@@ -8,7 +8,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/recording"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -23,7 +25,7 @@ func (c *call) startRecording() (*adminpb.Recording, error) {
 			return nil, err
 		}
 	}
-	wish := &signalpb.StartRecording{Format: cmp.Or(m.GetFormat(), recording.MP4), Height: m.GetHeight()}
+	wish := &signalpb.StartRecording{Format: cmp.Or(m.GetFormat(), recording.MP4), Height: m.GetHeight(), Layout: m.GetLayout()}
 	// An empty url is an unset variable, and must not make a file in place of a stream.
 	if c.rawBody != nil && c.bodyHas("url") {
 		if !isStreamURL(m.GetUrl()) {
@@ -34,7 +36,29 @@ func (c *call) startRecording() (*adminpb.Recording, error) {
 	if err := recording.Check(wish); err != nil {
 		return nil, refusal(signalpb.Error_CODE_INVALID, "%v", err)
 	}
+	if wish.Layout != "" && !c.hasLayouts() {
+		return nil, rejection(room.LayoutTooNew())
+	}
 	return c.changeRecording(&signalpb.Change{Kind: &signalpb.Change_StartRecording{StartRecording: wish}})
+}
+
+// hasLayouts is false while the room's owner may be of the last release, which would ignore one.
+func (c *call) hasLayouts() bool {
+	shard := c.Store.For(c.room)
+	return !c.Store.Available(shard) || c.Store.Version(shard) >= version.Layouts
+}
+
+func (c *call) setRecordingLayout() (*adminpb.Recording, error) {
+	var m adminpb.SetLayout
+	c.body = &m
+	if err := c.decode(&m); err != nil {
+		return nil, err
+	}
+	if !c.hasLayouts() {
+		return nil, rejection(room.LayoutTooNew())
+	}
+	wish := &signalpb.RecordingLayout{Id: c.PathValue("recording"), Layout: m.GetLayout()}
+	return c.changeRecording(&signalpb.Change{Kind: &signalpb.Change_RecordingLayout{RecordingLayout: wish}})
 }
 
 // isStreamURL also keeps out what ffmpeg would take for a file, or for options after a space.
@@ -59,7 +83,7 @@ func (c *call) stopRecording() (*adminpb.Recording, error) {
 	return stopped, err
 }
 
-// changeRecording answers with the recording that a change has started or stopped.
+// changeRecording answers with the recording that a change has started, changed or stopped.
 func (c *call) changeRecording(change *signalpb.Change) (*adminpb.Recording, error) {
 	event, err := c.change(change)
 	if err != nil {
@@ -67,7 +91,7 @@ func (c *call) changeRecording(change *signalpb.Change) (*adminpb.Recording, err
 	}
 	told := event.GetRecording()
 	found, _ := c.findRecording(told.GetId()) // The change has committed, whether or not it can now be read.
-	return cmp.Or(found, &adminpb.Recording{Id: told.GetId(), State: told.GetState(), Format: told.GetFormat()}), nil
+	return cmp.Or(found, &adminpb.Recording{Id: told.GetId(), State: told.GetState(), Format: told.GetFormat(), Layout: told.GetLayout()}), nil
 }
 
 // RecordingsPath returns the route that reads a room's recordings, or with an id one of them.

@@ -48,8 +48,9 @@ var routes = map[string]route{
 	"POST /v1/rooms/{room}/guests/{identity}/admit":             to((*call).admit, "life"),
 	"POST /v1/rooms/{room}/guests/{identity}/deny":              to((*call).deny, "life"),
 
-	"POST /v1/rooms/{room}/recordings":                  to((*call).startRecording, "life"),
-	"POST /v1/rooms/{room}/recordings/{recording}/stop": to((*call).stopRecording, ""),
+	"POST /v1/rooms/{room}/recordings":                   to((*call).startRecording, "life"),
+	"POST /v1/rooms/{room}/recordings/{recording}/stop":  to((*call).stopRecording, ""),
+	"PUT /v1/rooms/{room}/recordings/{recording}/layout": to((*call).setRecordingLayout, ""),
 	// These are not under the room, or behind a proxy that decodes paths, a read of the room "x/recordings" would reach those of "x".
 	"GET /v1/recordings":             to((*call).listRecordings, "room"),
 	"GET /v1/recordings/{recording}": to((*call).showRecording, "room"),

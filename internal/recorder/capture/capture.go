@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/client"
+	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -31,14 +32,14 @@ type Config struct {
 	Token func(connection int) (string, error)
 	// Clock is the room's.
 	Clock func() time.Time
-	// OnePicture asks for only the shared screen or else the talker, as the worker chooses them.
-	OnePicture bool
-	Sink       Sink
+	// Director is nil to capture the best layer of every track.
+	Director Director
+	Sink     Sink
 }
 
 // Sink takes what is captured. Its methods are called one at a time, and must not wait.
 type Sink interface {
-	// Frame must copy what it keeps. With OnePicture, the track is empty if the roster has yet to show it.
+	// Frame must copy what it keeps. With a Director, the track is empty if the roster has yet to show it.
 	Frame(Track, *client.Frame)
 	// Tick is called ten times a second once media flows. An error ends the capture.
 	Tick(State) error
@@ -69,6 +70,9 @@ type capture struct {
 	changed chan struct{}
 	// subscribed is set once all the subscriptions for some roster have been answered.
 	subscribed atomic.Bool
+	// stale says that the roster has changed in a way that can wait for the next tick.
+	stale   atomic.Bool
+	loudest atomic.Uint32
 
 	mu           sync.Mutex
 	connections  []*connection
@@ -76,15 +80,16 @@ type capture struct {
 	video, audio slots
 	flows        flows
 	encrypted    bool
-	// shown is the track that the worker has chosen for the one picture.
-	shown uint32
+	// These two are for the Director.
+	roster *signalpb.Roster
+	shots  shots
 	// elsewhere has the audio tracks that a later connection brings. The first also gets those of the loudest.
 	elsewhere map[uint32]bool
 }
 
 // Run captures until ctx ends, when it returns nil, or until it cannot go on. The sink is not called after that.
 func Run(ctx context.Context, cfg Config) error {
-	c := &capture{Config: cfg, changed: make(chan struct{}, 1), video: slots{each: room.MaxVideoSlots}, audio: slots{each: room.MaxAudioSlots - viewSlots}, elsewhere: map[uint32]bool{}}
+	c := &capture{Config: cfg, changed: make(chan struct{}, 1), video: slots{each: room.MaxVideoSlots}, audio: slots{each: room.MaxAudioSlots}, elsewhere: map[uint32]bool{}}
 	c.flows.missing = map[uint32]time.Time{}
 	c.ctx, c.fail = context.WithCancelCause(ctx)
 	defer c.leave()
@@ -94,6 +99,11 @@ func Run(ctx context.Context, cfg Config) error {
 	for ticks := time.Tick(tickInterval); err == nil; {
 		select {
 		case <-ticks:
+			if c.stale.Swap(false) {
+				actor.Signal(c.changed)
+			}
+			c.subscribe(c.direct())
+			c.requestKeyframes()
 			err = c.tick()
 		case <-c.changed:
 			err = c.follow()
@@ -137,7 +147,7 @@ func (c *capture) tick() error {
 }
 
 func (c *capture) expects(t Track) bool {
-	return !t.Muted && (!c.OnePicture || t.Codec == signalpb.Codec_CODEC_OPUS || t.Id == c.shown)
+	return !t.Muted && (c.Director == nil || t.Codec == signalpb.Codec_CODEC_OPUS || c.shots.slotOf(t.Id) >= 0)
 }
 
 func (c *capture) packet(from *connection, p *client.Packet) {
@@ -157,20 +167,15 @@ func (c *capture) lose(track uint32, packets int) {
 	}
 }
 
-// show takes the worker's choice of the one picture.
-func (c *capture) show(track uint32) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.shown = track
-}
-
 // frame goes by the track and not the slot: until a talker's subscription holds, her sound comes among the loudest.
 func (c *capture) frame(from *connection, f *client.Frame) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	track, known := c.tracks[f.Track]
 	switch first := from == c.connections[0]; {
-	case !known && !c.OnePicture, c.ctx.Err() != nil:
+	case !known && c.Director == nil, c.ctx.Err() != nil:
+		return
+	case f.Video && c.Director != nil && c.shots[f.Slot].track != f.Track:
 		return
 	case f.Video:
 	case first && c.elsewhere[f.Track], !first && f.Slot < talkerSlots:

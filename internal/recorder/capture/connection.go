@@ -15,8 +15,8 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// A connection's first audio slots carry the loudest. With a view, the worker keeps the next for itself.
-const talkerSlots, viewSlots = speaker.TalkerSlots, 1
+// A connection's first audio slots carry the loudest.
+const talkerSlots = speaker.TalkerSlots
 
 // connection is one hidden participant. The first follows the roster, and the others only add slots.
 type connection struct {
@@ -56,21 +56,16 @@ func (c *capture) connect() error {
 			conn.paused = tracks
 		},
 	}
-	if c.OnePicture {
-		cfg.VideoSlots = 1
-	}
-	if first && c.OnePicture {
-		cfg.View = &signalpb.View{}
-	}
 	if first {
 		cfg.OnJoined = func(uint32, *signalpb.Roster) { actor.Signal(c.changed) }
 		cfg.OnEvent = func(e *signalpb.Event) {
 			if e.GetPublished() != nil || e.GetUnpublished() != nil || e.GetMuted() != nil || e.GetLeft() != nil {
 				actor.Signal(c.changed)
-			} else if sub := e.GetSubscribed(); sub != nil && sub.Slot == 0 {
-				c.show(sub.Track)
+			} else if c.Director != nil && e.GetSubscribed() == nil && e.GetMessage() == nil {
+				c.stale.Store(true)
 			}
 		}
+		cfg.OnLoudest = c.loudest.Store
 	}
 	if conn.Client, err = client.New(cfg); err != nil {
 		return err

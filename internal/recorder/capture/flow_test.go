@@ -55,18 +55,21 @@ func TestATrackOfWhichNoPacketEverComesIsAHole(t *testing.T) {
 	const screen, voice, shown = 7, 8, 9
 	for name, c := range map[string]struct {
 		report     client.SenderReport
-		onePicture bool
+		programme bool
 		want       []uint32
 	}{
 		"a screen":               {client.SenderReport{Packets: 50, Video: true, Slot: 1}, false, []uint32{screen}},
 		"the programme's screen": {client.SenderReport{Packets: 50, Video: true}, true, []uint32{shown}},
-		"a voice":                {client.SenderReport{Packets: 50, Slot: 4}, false, []uint32{voice}},
-		"a voice that is silent": {client.SenderReport{Slot: 4}, false, nil},
+		"a voice":                {client.SenderReport{Packets: 50, Slot: 3}, false, []uint32{voice}},
+		"a voice that is silent": {client.SenderReport{Slot: 3}, false, nil},
 	} {
 		conn, now := &connection{tails: tails{}}, time.Unix(2e9, 0)
 		recorder := &capture{
-			Config: Config{OnePicture: c.onePicture, Clock: func() time.Time { return now }}, connections: []*connection{conn},
-			video: slots{2, []uint32{0, screen}}, audio: slots{2, []uint32{voice, 0}}, shown: shown,
+			Config: Config{Clock: func() time.Time { return now }}, connections: []*connection{conn},
+			video: slots{2, []uint32{0, screen}}, audio: slots{2, []uint32{voice, 0}}, shots: shots{{track: shown}},
+		}
+		if c.programme {
+			recorder.Director = struct{ Director }{}
 		}
 		still := Track{Track: &signalpb.Track{Source: signalpb.Source_SOURCE_SCREEN}}
 		missing := func() []uint32 {

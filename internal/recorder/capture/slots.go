@@ -67,9 +67,9 @@ func (c *capture) trackIn(conn *connection, video bool, slot int) uint32 {
 	defer c.mu.Unlock()
 	kind, nth := &c.video, slices.Index(c.connections, conn)
 	if !video {
-		kind, slot = &c.audio, slot-talkerSlots-viewSlots
-	} else if c.OnePicture && nth == 0 {
-		return c.shown
+		kind, slot = &c.audio, slot-talkerSlots
+	} else if c.Director != nil && nth == 0 {
+		return c.shots[slot].track
 	}
 	if i := nth*kind.each + slot; slot >= 0 && i < len(kind.held) {
 		return kind.held[i]
@@ -79,30 +79,38 @@ func (c *capture) trackIn(conn *connection, video bool, slot int) uint32 {
 
 // subscription is a request that is yet to be made.
 type subscription struct {
+	// slots is nil for one of the shots.
 	slots *slots
 	slot  int
 	track uint32
+	layer int
 	conn  *connection
 }
 
 // follow gives the roster's tracks slots.
 func (c *capture) follow() error {
 	subscriptions, err := c.plan(c.connections[0].Roster())
-	var answers sync.WaitGroup
-	for _, sub := range subscriptions { // A request may run the client's callbacks, so the lock is not held.
-		var request *client.Request
-		if slot := sub.slot % sub.slots.each; sub.slots == &c.video {
-			request = sub.conn.Subscribe(slot, sub.track, room.MaxLayers-1)
-		} else {
-			request = sub.conn.SubscribeAudio(slot+viewSlots, sub.track)
-		}
-		answers.Go(func() { c.await(request, sub) })
-	}
+	answers := c.subscribe(append(subscriptions, c.direct()...))
 	go func() {
 		answers.Wait()
 		c.subscribed.Store(true)
 	}()
 	return err
+}
+
+// subscribe must be called without the lock, since a request may run the client's callbacks.
+func (c *capture) subscribe(subscriptions []subscription) *sync.WaitGroup {
+	answers := new(sync.WaitGroup)
+	for _, sub := range subscriptions {
+		var request *client.Request
+		if sub.slots == &c.audio {
+			request = sub.conn.SubscribeAudio(sub.slot%c.audio.each, sub.track)
+		} else {
+			request = sub.conn.Subscribe(sub.slot%c.video.each, sub.track, sub.layer)
+		}
+		answers.Go(func() { c.await(request, sub) })
+	}
+	return answers
 }
 
 func (c *capture) plan(roster *signalpb.Roster) (subscriptions []subscription, err error) {
@@ -119,13 +127,13 @@ func (c *capture) plan(roster *signalpb.Roster) (subscriptions []subscription, e
 		tracks[t.Id] = (Track{t, identities[t.Participant]})
 		if t.Codec == signalpb.Codec_CODEC_OPUS {
 			byKind[&c.audio] = append(byKind[&c.audio], t)
-		} else if !c.OnePicture {
+		} else if c.Director == nil {
 			byKind[&c.video] = append(byKind[&c.video], t)
 		}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.tracks, c.encrypted = tracks, encrypted
+	c.roster, c.tracks, c.encrypted = roster, tracks, encrypted
 	for kind, tracks := range byKind {
 		changed := kind.assign(tracks)
 		for len(c.connections)*kind.each < len(kind.held) {
@@ -134,7 +142,7 @@ func (c *capture) plan(roster *signalpb.Roster) (subscriptions []subscription, e
 			}
 		}
 		for _, slot := range changed {
-			subscriptions = append(subscriptions, subscription{kind, slot, kind.held[slot], c.connections[slot/kind.each]})
+			subscriptions = append(subscriptions, subscription{kind, slot, kind.held[slot], room.MaxLayers - 1, c.connections[slot/kind.each]})
 			delete(c.elsewhere, kind.held[slot])
 		}
 	}
@@ -150,7 +158,9 @@ func (c *capture) await(request *client.Request, sub subscription) {
 	time.Sleep(client.Backoff(3, refusal))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if sub.slots.held[sub.slot] == sub.track {
+	if sub.slots == nil {
+		c.shots[sub.slot].refused = true
+	} else if sub.slots.held[sub.slot] == sub.track {
 		sub.slots.held[sub.slot] = 0
 		actor.Signal(c.changed)
 	}

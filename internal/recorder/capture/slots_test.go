@@ -37,3 +37,16 @@ func TestAtTheLastConnectionAScreenTakesTheSlotOfACamera(t *testing.T) {
 		t.Errorf("the slots hold %v", s.held)
 	}
 }
+
+func TestAProgrammeAsksOnlyForWhatItDraws(t *testing.T) {
+	var s shots
+	s.assign(map[uint32]int{7: 0})
+	s.assign(map[uint32]int{7: 0, 8: 0})
+	if changed := s.assign(map[uint32]int{8: 2}); !slices.Equal(changed, []int{0, 1}) || s != (shots{1: {track: 8, layer: 2}}) {
+		t.Errorf("the slots %v have changed, to %v", changed, s)
+	}
+	s[1].refused = true
+	if again, then := s.assign(map[uint32]int{8: 2}), s.assign(map[uint32]int{8: 2}); !slices.Equal(again, []int{1}) || then != nil {
+		t.Errorf("after a refusal, the slots %v are asked for, and then %v", again, then)
+	}
+}

@@ -7,31 +7,44 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"image"
 	"io"
+	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/recorder/ffmpeg"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 const (
-	// decodePatience is how long a picture is waited for. A frame that is damaged never yields one.
+	// decodePatience is how long a picture is waited for, once ffmpeg has read all frames. A damaged frame never yields one.
 	decodePatience = 700 * time.Millisecond
-	// maxQueued frames may wait for a decoder. That is more than maxLag of any real track.
-	maxQueued = 4096
+	// picturesAhead lets the decoder work while the encoder is fed.
+	picturesAhead = 2
 )
 
-// decoder is an ffmpeg that turns one codec's frames into pictures of the programme's size. It serves
-// one track after another, since each begins with a keyframe. A frame's number stands in for its time.
+// decoder is an ffmpeg that turns a track's frames into pictures of one size. A frame's number stands in for its time.
 type decoder struct {
-	process *ffmpeg.Process
-	frames  chan []byte
-	sent    int64
-	// written counts the header, and the frames that ffmpeg has taken.
-	written atomic.Int64
+	size image.Point
+	stop context.CancelFunc
+	// input is nil if ffmpeg did not start. err is why the decoder has ended, once pictures is closed.
+	input *os.File
+	err   error
+	ended atomic.Bool
+	// sent is the number of the last frame, and queued has when each frame after the shown one was sent.
+	sent   int64
+	queued []time.Time
+
+	mu sync.Mutex
+	// unwritten is what waits for the pipe, and written counts what has entered it.
+	unwritten [][]byte
+	written   int
+	more      chan struct{}
 
 	pictures chan picture
 	// shown is the newest picture that was asked for, and ahead may be one from after it.
@@ -42,24 +55,30 @@ type decoder struct {
 
 type picture struct {
 	number int64
-	data   []byte
+	canvas *canvas
 }
 
-func startDecoder(ctx context.Context, cfg Config, codec signalpb.Codec) (*decoder, error) {
+// startDecoder starts one whose first frame will have a number. If that fails, through says so.
+func startDecoder(ctx context.Context, program string, codec signalpb.Codec, size image.Point, first int64) *decoder {
 	// The flags before the input make ffmpeg put each picture out at once, which a still screen needs. A picture's number goes to a pipe of its own.
 	args := strings.Fields(fmt.Sprintf(`
 		-probesize 32 -analyzeduration 1 -fflags +noparse+nofillin -flags low_delay -threads 1 -max_pixels 33177600 -copyts -f ivf -i pipe:3
-		-filter_threads 1 -vf scale='clip(2*round(%[2]d*a/2),2,%[1]d)':'clip(2*round(%[1]d/a/2),2,%[2]d)',format=yuv420p,pad=%[1]d:%[2]d:-1:-1,setsar=1,metadata=add:k:v,metadata=print:direct=1:file=pipe\\:5
-		-fps_mode passthrough -enc_time_base 1:1000 -threads 1 -flush_packets 1 -f rawvideo pipe:4`, cfg.width(), cfg.Height))
-	process, pipes, err := ffmpeg.Start(ctx, cfg.FFmpeg, args, []ffmpeg.Direction{ffmpeg.In, ffmpeg.Out, ffmpeg.Out})
+		-filter_threads 1 -vf scale='clip(2*round(%[2]d*a/2),2,%[1]d)':'clip(2*round(%[1]d/a/2),2,%[2]d)':flags=bilinear,format=yuv420p,pad=%[1]d:%[2]d:-1:-1,setsar=1,metadata=add:k:v,metadata=print:direct=1:file=pipe\\:5
+		-fps_mode passthrough -enc_time_base 1:1000 -threads 1 -flush_packets 1 -f rawvideo pipe:4`, size.X, size.Y))
+	d := &decoder{size: size, sent: first - 1, unwritten: [][]byte{ivfHeader(codec)}, more: make(chan struct{}, 1), pictures: make(chan picture, picturesAhead)}
+	ctx, d.stop = context.WithCancel(ctx)
+	process, pipes, err := ffmpeg.Start(ctx, program, args, []ffmpeg.Direction{ffmpeg.In, ffmpeg.Out, ffmpeg.Out})
 	if err != nil {
-		return nil, err
+		d.end(err)
+		return d
 	}
-	d := &decoder{process: process, frames: make(chan []byte, maxQueued), pictures: make(chan picture, picturesAhead)}
-	d.frames <- ivfHeader(codec)
-	go d.write(pipes[0])
-	go d.read(ctx, pipes[1], pipes[2], cfg.pictureSize())
-	return d, nil
+	d.input = pipes[0]
+	go d.write(ctx)
+	go func() {
+		d.read(ctx, pipes[1], pipes[2])
+		d.end(cmp.Or(process.Wait(), errors.New("ffmpeg's decoder has ended")))
+	}()
+	return d
 }
 
 // ivfHeader has a size of 2 by 2, which each keyframe overrides, and times in milliseconds.
@@ -68,43 +87,61 @@ func ivfHeader(codec signalpb.Codec) []byte {
 	return slices.Concat([]byte("DKIF\x00\x00\x20\x00"+name+"\x02\x00\x02\x00\xe8\x03\x00\x00\x01\x00\x00\x00"), make([]byte, 8))
 }
 
-// decode queues a frame, and returns its number.
-func (d *decoder) decode(frame []byte) (int64, error) {
+// decode queues the next frame.
+func (d *decoder) decode(frame []byte) {
 	d.sent++
+	d.queued = append(d.queued, time.Now())
 	header := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(nil, uint32(len(frame))), uint64(d.sent))
-	select {
-	case d.frames <- append(header, frame...):
-		return d.sent, nil
-	default:
-		return 0, errStuck
-	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.unwritten = append(d.unwritten, append(header, frame...))
+	actor.Signal(d.more)
 }
 
-func (d *decoder) write(input io.Writer) {
+func (d *decoder) write(ctx context.Context) {
 	for {
+		for next := d.next(0); next != nil; next = d.next(len(next)) {
+			_, _ = d.input.Write(next) // If the decoder has ended, its reader says so.
+		}
 		select {
-		case frame := <-d.frames:
-			_, _ = input.Write(frame) // If the decoder has ended, its reader says so.
-			d.written.Add(1)
-		case <-d.process.Done:
+		case <-d.more:
+		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-// picturesAhead lets the decoder work while the encoder is fed.
-const picturesAhead = 2
+// next takes the size of what it returned last, or 0 to begin, and returns what is to be written now, or nil.
+func (d *decoder) next(written int) []byte {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if written > 0 {
+		d.unwritten, d.written = d.unwritten[1:], d.written+written
+	}
+	if len(d.unwritten) == 0 {
+		return nil
+	}
+	return d.unwritten[0]
+}
 
-func (d *decoder) read(ctx context.Context, output, numbers io.Reader, size int) {
-	defer close(d.pictures)
+// progress returns about how many bytes ffmpeg has read, and whether that is all.
+func (d *decoder) progress() (read int, all bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	unread := ffmpeg.Unread(d.input)
+	return d.written - unread, unread == 0 && len(d.unwritten) == 0
+}
+
+func (d *decoder) read(ctx context.Context, output, numbers io.Reader) {
 	// Besides those in the channel, one is shown, one is ahead and one is being read.
-	buffers := slices.Collect(slices.Chunk(make([]byte, (picturesAhead+3)*size), size))
+	buffers := slices.Collect(slices.Chunk(make([]byte, (picturesAhead+3)*pictureSize(d.size)), pictureSize(d.size)))
 	for lines, count := bufio.NewScanner(numbers), 0; lines.Scan(); {
-		next := picture{data: buffers[count%len(buffers)]}
+		data := buffers[count%len(buffers)]
+		next := picture{canvas: new(canvasOf(data, d.size))}
 		if _, err := fmt.Sscanf(lines.Text(), "frame:%d pts:%d", new(int), &next.number); err != nil {
 			continue
 		}
-		if _, err := io.ReadFull(output, next.data); err != nil {
+		if _, err := io.ReadFull(output, data); err != nil {
 			return
 		}
 		select {
@@ -116,33 +153,50 @@ func (d *decoder) read(ctx context.Context, output, numbers io.Reader, size int)
 	}
 }
 
-// through returns the newest picture up to that of a frame which was queued at some time, or nil if there is none.
-// It is valid until the next call.
-func (d *decoder) through(number int64, queued time.Time) ([]byte, error) {
+// through returns the newest picture up to that of a frame, or nil if there is none. It is valid until the next call.
+func (d *decoder) through(number int64) (*canvas, error) {
+	d.queued = d.queued[len(d.queued)-int(d.sent-number)-1:]
 	for d.ahead.number <= number {
-		if d.ahead.data != nil {
+		if d.ahead.canvas != nil {
 			d.shown, d.ahead = d.ahead, picture{}
 		}
 		if d.shown.number == number {
 			break
 		}
-		patience := max(decodePatience-min(time.Since(queued), time.Since(d.taken)), time.Millisecond)
-		unwritten := d.written.Load() <= number
-		if unwritten {
-			patience = stuckAfter
+		if err := d.await(d.queued[0]); err != nil || d.ahead.canvas == nil {
+			return d.shown.canvas, err
+		}
+	}
+	return d.shown.canvas, nil
+}
+
+// await takes the next picture, unless ffmpeg has read everything and makes none of a frame that was queued at some time.
+func (d *decoder) await(queued time.Time) error {
+	const pollEvery = 2 * time.Millisecond
+	for lastRead, moved := 0, time.Now(); ; {
+		switch read, all := d.progress(); {
+		case len(d.pictures) > 0:
+		case all && min(time.Since(queued), time.Since(d.taken)) > decodePatience && !d.ended.Load():
+			return nil
+		case read != lastRead:
+			lastRead, moved = read, time.Now()
+		case time.Since(moved) > stuckAfter:
+			return errStuck
 		}
 		select {
 		case d.ahead = <-d.pictures:
 			d.taken = time.Now()
-			if d.ahead.data == nil {
-				return nil, cmp.Or(d.process.Wait(), errors.New("ffmpeg's decoder has ended"))
+			if d.ahead.canvas == nil {
+				return d.err
 			}
-		case <-time.After(patience):
-			if unwritten && d.written.Load() <= number {
-				return nil, errStuck
-			}
-			return d.shown.data, nil
+			return nil
+		case <-time.After(pollEvery):
 		}
 	}
-	return d.shown.data, nil
+}
+
+func (d *decoder) end(err error) {
+	d.err = err
+	d.ended.Store(true)
+	close(d.pictures)
 }

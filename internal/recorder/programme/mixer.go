@@ -88,7 +88,7 @@ func (m *mixer) due(at time.Time) (due []sound) {
 
 // next returns the block that begins at a time, which must follow the last, as little-endian floats.
 // They may pass 1, for the encoder's limiter to deal with. The block is valid until the next call.
-func (m *mixer) next(at time.Time) ([]byte, error) {
+func (m *mixer) next(at time.Time) []byte {
 	for _, s := range m.due(at) {
 		m.place(s, int(s.at.Sub(at).Microseconds()*millisecond/1000))
 	}
@@ -103,7 +103,7 @@ func (m *mixer) next(at time.Time) ([]byte, error) {
 			delete(m.voices, track)
 		}
 	}
-	return m.encoded, nil
+	return m.encoded
 }
 
 // place adds a packet whose time of capture is start.

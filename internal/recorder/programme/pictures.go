@@ -1,106 +1,145 @@
 package programme
 
 import (
-	"bytes"
-	"cmp"
 	"context"
+	"image"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/lanternwork/lantern/client"
-	"github.com/lanternwork/lantern/internal/recorder/capture"
-	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/internal/recorder/layout"
+	"github.com/lanternwork/lantern/internal/room"
 )
 
-// pictures says what the programme shows at each time.
+// cuePatience is how long a scene may wait for a track.
+const cuePatience = 700 * time.Millisecond
+
+// pictures draws the programme's picture for each time.
 type pictures struct {
 	Config
-	ctx      context.Context
-	black    []byte
-	decoders map[signalpb.Codec]*decoder
-	// newest is the cue of the last frame, which was of track. hidden says that black has been cued since.
-	newest cue
-	track  uint32
-	hidden bool
-	// highest is the highest id that the roster has shown. A track above that is so new that the roster lacks it.
-	highest uint32
+	ctx   context.Context
+	names names
+	// keyless takes the tracks that need a keyframe.
+	keyless chan uint32
 
 	mu sync.Mutex
-	// cues begins with the one that holds.
-	cues []cue
-	err  error
+	// These wait for take.
+	arrived []videoFrame
+	cued    []*cue
+
+	// The rest belongs to the caller of at. cues begins with the one that holds.
+	cues []*cue
+	data   []byte
+	canvas canvas
+	feeds  map[uint32]*feed
+	// The canvas has the tiles of drawn, with the pictures in shown.
+	drawn *cue
+	shown []*canvas
 }
 
-// cue shows a frame from some time on, or black if it has no decoder.
+// cue shows a scene from some time on.
 type cue struct {
-	at      time.Time
-	decoder *decoder
-	number  int64
-	queued  time.Time
+	at    time.Time
+	scene layout.Scene
+	// names has one for each tile.
+	names []func() lettering
 }
 
-// pictureSize is that of a picture in planar YUV 4:2:0.
-func (cfg Config) pictureSize() int { return cfg.width() * cfg.Height * 3 / 2 }
+func (c *cue) shows(track uint32) bool {
+	return slices.ContainsFunc(c.scene, func(t layout.Tile) bool { return t.Track == track })
+}
 
 func newPictures(ctx context.Context, cfg Config) *pictures {
-	const darkest, noColour = 16, 128
-	black := slices.Concat(bytes.Repeat([]byte{darkest}, cfg.pictureSize()*2/3), bytes.Repeat([]byte{noColour}, cfg.pictureSize()/3))
-	return &pictures{Config: cfg, ctx: ctx, decoders: map[signalpb.Codec]*decoder{}, black: black, cues: []cue{{}}}
+	size := image.Pt(cfg.width(), cfg.Height)
+	p := &pictures{Config: cfg, ctx: ctx, names: names{Config: cfg, ctx: ctx}, data: make([]byte, pictureSize(size)), feeds: map[uint32]*feed{}, cues: []*cue{{}}}
+	p.canvas, p.keyless = canvasOf(p.data, size), make(chan uint32, room.MaxVideoSlots)
+	return p
 }
 
-// add has a frame decoded at once, so that its picture is ready when its time comes.
+// show must come before the frames of any track that is new in the scene.
+func (p *pictures) show(scene layout.Scene, at time.Time) {
+	var names []string
+	for _, tile := range scene {
+		names = append(names, tile.Name)
+	}
+	next := &cue{at: at, scene: scene, names: p.names.order(names)}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.cued = append(p.cued, next)
+}
+
 func (p *pictures) add(f *client.Frame, at time.Time) {
-	var err error
-	if p.decoders[f.Codec] == nil {
-		p.decoders[f.Codec], err = startDecoder(p.ctx, p.Config, f.Codec)
-	}
-	p.newest, p.track, p.hidden = cue{at: at, decoder: p.decoders[f.Codec], queued: time.Now()}, f.Track, false
-	if err == nil {
-		p.newest.number, err = p.newest.decoder.decode(f.Data)
-	}
-	p.push(p.newest, err)
-}
-
-// follow takes the last picture away while its track is muted, or once that has ended.
-func (p *pictures) follow(tracks map[uint32]capture.Track, now time.Time) {
-	track, published := tracks[p.track]
-	for id := range tracks {
-		p.highest = max(p.highest, id)
-	}
-	if live := published && !track.Muted || p.track > p.highest; live && p.hidden { // A frame can overtake the news of its unmute.
-		p.hidden, p.newest.at = false, now
-		p.push(p.newest, nil)
-	} else if !live && !p.hidden {
-		p.hidden = true
-		p.push(cue{at: now}, nil)
-	}
-}
-
-func (p *pictures) push(c cue, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.cues, p.err = append(p.cues, c), cmp.Or(p.err, err)
+	p.arrived = append(p.arrived, videoFrame{track: f.Track, codec: f.Codec, at: at, key: f.Keyframe, data: slices.Clone(f.Data)})
 }
 
-// due returns the cue that holds at a time, and forgets earlier ones.
-func (p *pictures) due(at time.Time) (cue, error) {
+// take moves what has come since the last call to the caller of at.
+func (p *pictures) take() (arrived []videoFrame) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for len(p.cues) > 1 && !p.cues[1].at.After(at) {
-		p.cues = p.cues[1:]
+	p.cues = append(p.cues, p.cued...)
+	arrived, p.arrived, p.cued = p.arrived, nil, nil
+	return arrived
+}
+
+// holds reports whether the next cue's time has come. It waits a little for the first frames of its new tracks, or their cards would flash up.
+func (p *pictures) holds(next *cue, at time.Time) bool {
+	awaited := func(t layout.Tile) bool {
+		f := p.feeds[t.Track]
+		return t.Track != 0 && !p.cues[0].shows(t.Track) && (f == nil || f.due == 0)
 	}
-	return p.cues[0], p.err
+	return !next.at.After(at) && (at.Sub(next.at) > cuePatience || !slices.ContainsFunc(next.scene, awaited))
 }
 
 // at returns the picture that is nearest to a time. Times must rise, and the picture is valid until the next call.
-func (p *pictures) at(at time.Time) (picture []byte, err error) {
-	c, err := p.due(at.Add(time.Second / frameRate / 2))
-	if c.decoder != nil && err == nil {
-		picture, err = c.decoder.through(c.number, c.queued)
+func (p *pictures) at(at time.Time) []byte {
+	at = at.Add(time.Second / frameRate / 2)
+	p.feed(p.take(), at)
+	for len(p.cues) > 1 && p.holds(p.cues[1], at) {
+		p.cues = p.cues[1:]
 	}
-	if picture == nil {
-		return p.black, err
+	now := p.cues[0]
+	for _, tile := range now.scene { // New decoders start side by side.
+		if f := p.feeds[tile.Track]; f != nil {
+			f.fit(tile.Size(), at)
+		}
 	}
-	return picture, err
+	fresh := now != p.drawn
+	if fresh {
+		p.drawn, p.shown = now, make([]*canvas, len(now.scene))
+		p.canvas.fill(backgroundColour)
+	}
+	for i, tile := range now.scene {
+		var picture *canvas
+		if f := p.feeds[tile.Track]; f != nil {
+			picture = f.picture(tile.Size(), at)
+		}
+		if fresh || picture != p.shown[i] {
+			p.shown[i] = picture
+			p.canvas.drawTile(tile, picture, now.names[i]())
+		}
+	}
+	return p.data
+}
+
+// feed gives frames to their tracks' feeds, and ends those that no cue needs.
+func (p *pictures) feed(arrived []videoFrame, at time.Time) {
+	for _, frame := range arrived {
+		if p.feeds[frame.track] == nil {
+			p.feeds[frame.track] = &feed{Config: p.Config, ctx: p.ctx, keyless: p.keyless, first: 1}
+		}
+		p.feeds[frame.track].add(frame)
+	}
+	for track, f := range p.feeds {
+		if !p.cues[0].shows(track) {
+			f.stop()
+			f.started = time.Time{}
+		}
+		f.advance(at)
+		if !slices.ContainsFunc(p.cues, func(c *cue) bool { return c.shows(track) }) {
+			delete(p.feeds, track)
+		}
+	}
 }

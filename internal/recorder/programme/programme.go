@@ -1,4 +1,4 @@
-// Package programme makes one film of a meeting: one picture at a time, with all voices mixed.
+// Package programme makes one film of a meeting: its people in a layout, with all voices mixed.
 //
 // Every frame has the time of its capture on the room's clock. The programme runs a second behind that clock, and gives
 // an encoder the picture and the sound of each 30th of a second. So they stay in step however late or slow anything is.
@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,8 @@ import (
 
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/recorder/capture"
+	"github.com/lanternwork/lantern/internal/recorder/layout"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 const (
@@ -39,6 +42,10 @@ var ErrBehind = fmt.Errorf("the encoder is over %v behind: the recorder needs mo
 type Config struct {
 	FFmpeg string
 	Height int
+	// ID is the recording's. It has Layout unless the roster shows another.
+	ID, Layout string
+	// Miss takes the times for which a track could not be decoded.
+	Miss func(from, to time.Time)
 	// Clock is the room's.
 	Clock func() time.Time
 	// URL is where to send it by RTMP.
@@ -51,7 +58,7 @@ type Config struct {
 
 func (cfg Config) width() int { return cfg.Height * 16 / 9 }
 
-// Programme is a capture.Sink. It begins at the first Tick.
+// Programme is a capture.Sink and a capture.Director. It begins at the first Tick.
 type Programme struct {
 	Config
 	ctx    context.Context
@@ -65,7 +72,11 @@ type Programme struct {
 	// fed counts the pictures that the encoder has taken, and cut those that are in segments.
 	fed, cut atomic.Int64
 	// heard is as in the last Tick.
-	heard time.Time
+	heard    time.Time
+	director layout.Director
+	scene    layout.Scene
+	// layout is the one that the roster last showed.
+	layout string
 
 	moved *sync.Cond
 	// start is time 0, and ready is how far all frames have arrived. That is final once closed is set.
@@ -78,6 +89,7 @@ func Start(ctx context.Context, cfg Config) *Programme {
 	p := &Programme{Config: cfg, done: make(chan error, 1), mixer: newMixer(), moved: sync.NewCond(new(sync.Mutex))}
 	p.ctx, p.cancel = context.WithCancelCause(ctx)
 	p.pictures = newPictures(p.ctx, cfg)
+	p.director.Canvas = p.pictures.canvas.size()
 	p.video.share, p.audio.share = p.pictures.at, p.mixer.next
 	go func() {
 		err := p.encodeAll()
@@ -85,6 +97,38 @@ func Start(ctx context.Context, cfg Config) *Programme {
 		p.done <- err
 	}()
 	return p
+}
+
+// Direct implements capture.Director.
+func (p *Programme) Direct(roster *signalpb.Roster, loudest uint32) map[uint32]int {
+	for _, r := range roster.Recordings {
+		if r.Id == p.ID {
+			p.layout = r.Layout
+		}
+	}
+	now := p.Clock()
+	if scene := p.director.Direct(cmp.Or(p.layout, p.Layout), roster, loudest, now); !slices.Equal(scene, p.scene) {
+		p.scene = scene
+		if p.heard.IsZero() { // The programme begins a little before its first Tick.
+			now = time.Time{}
+		}
+		p.pictures.show(scene, now)
+	}
+	layers := map[uint32]int{}
+	for _, tile := range p.scene {
+		if tile.Track != 0 {
+			layers[tile.Track] = tile.Layer
+		}
+	}
+	return layers
+}
+
+// KeyframesWanted implements capture.Director.
+func (p *Programme) KeyframesWanted() (tracks []uint32) {
+	for len(p.pictures.keyless) > 0 {
+		tracks = append(tracks, <-p.pictures.keyless)
+	}
+	return tracks
 }
 
 // Frame implements capture.Sink.
@@ -101,7 +145,6 @@ func (p *Programme) Frame(_ capture.Track, f *client.Frame) {
 // Tick implements capture.Sink.
 func (p *Programme) Tick(state capture.State) error {
 	p.heard = state.Heard
-	p.pictures.follow(state.Tracks, p.Clock())
 	p.advance(earlier(p.heard, p.Clock().Add(-delay)), false)
 	if p.ctx.Err() == nil && p.heard.Sub(p.start)-lengthOf(int(p.fed.Load())) > maxLag {
 		if p.URL != "" { // Nobody wants a stream that late.
@@ -199,11 +242,7 @@ func (p *Programme) feed(ctx context.Context, e *encoder, input *os.File, source
 		if p.URL != "" {
 			source.forget(frame + 1)
 		}
-		data, err := source.play(frame, at)
-		if err == nil {
-			err = e.write(input, data)
-		}
-		if err != nil {
+		if err := e.write(input, source.play(frame, at)); err != nil {
 			return err
 		}
 		if input == e.video {

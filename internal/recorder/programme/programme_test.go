@@ -26,7 +26,7 @@ func tone(t testing.TB) [][]byte {
 // silentMs mixes packets, and returns how many of the milliseconds up to an end have no sound.
 func silentMs(m *mixer, start time.Time, frames int) (silent int) {
 	for n := range frames {
-		mixed, _ := m.next(start.Add(lengthOf(n)))
+		mixed := m.next(start.Add(lengthOf(n)))
 		samples := make([]float32, block*channels)
 		_ = binary.Read(bytes.NewReader(mixed), binary.LittleEndian, samples)
 		for ms := range slices.Chunk(samples, millisecond*channels) {
@@ -102,7 +102,7 @@ func FuzzNoSoundStopsTheMixer(f *testing.F) {
 		m.add(&client.Frame{Data: first}, start)
 		m.add(&client.Frame{Timestamp: timestamp, Data: second}, start.Add(time.Duration(ms)*time.Millisecond))
 		for n := range 8 {
-			if mixed, _ := m.next(start.Add(lengthOf(n))); len(mixed) != block*channels*4 {
+			if mixed := m.next(start.Add(lengthOf(n))); len(mixed) != block*channels*4 {
 				t.Fatalf("a block has %d bytes", len(mixed))
 			}
 		}

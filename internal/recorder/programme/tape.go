@@ -8,7 +8,7 @@ import (
 // tape keeps what one of the encoder's inputs has been given until that is in a segment, so that another encoder can go on from there.
 type tape struct {
 	// share makes the input's share of the frame that begins at a time. It is valid until the next call.
-	share func(at time.Time) ([]byte, error)
+	share func(at time.Time) []byte
 
 	mu sync.Mutex
 	// kept begins with the share of the frame whose number is first. spare has buffers to use again.
@@ -17,14 +17,11 @@ type tape struct {
 }
 
 // play returns a frame's share, which must be kept or else be the next.
-func (t *tape) play(frame int, at time.Time) ([]byte, error) {
+func (t *tape) play(frame int, at time.Time) []byte {
 	if data := t.recall(frame); data != nil {
-		return data, nil
+		return data
 	}
-	data, err := t.share(at)
-	if err != nil {
-		return nil, err
-	}
+	data := t.share(at)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	var buffer []byte
@@ -34,7 +31,7 @@ func (t *tape) play(frame int, at time.Time) ([]byte, error) {
 	if frame >= t.first { // A stream keeps nothing.
 		t.kept = append(t.kept, append(buffer, data...))
 	}
-	return data, nil
+	return data
 }
 
 func (t *tape) recall(frame int) []byte {

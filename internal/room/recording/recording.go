@@ -36,6 +36,13 @@ const (
 	Tracks = "tracks"
 )
 
+// The layouts of a programme. A recording that has none is drawn as Speaker.
+const (
+	Speaker = "speaker"
+	Grid    = "grid"
+	Single  = "single"
+)
+
 const (
 	// maxListed is how many recordings a room's state holds. The oldest that is over makes way for a new one.
 	maxListed = 32
@@ -119,7 +126,7 @@ func (l List) Announced() (announced []*signalpb.Recording) {
 
 // announcement has all that a participant is ever told of a recording.
 func announcement(r *logpb.Recording) *signalpb.Event {
-	told := &signalpb.Recording{Id: r.Shown.Id, State: r.Shown.State, Format: r.Shown.Format, Problem: publicProblem(r.Shown.Problem)}
+	told := &signalpb.Recording{Id: r.Shown.Id, State: r.Shown.State, Format: r.Shown.Format, Layout: r.Shown.Layout, Problem: publicProblem(r.Shown.Problem)}
 	return &signalpb.Event{Kind: &signalpb.Event_Recording{Recording: told}}
 }
 

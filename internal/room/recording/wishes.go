@@ -28,8 +28,31 @@ func Check(wish *signalpb.StartRecording) error {
 		return errors.New("the format tracks takes no height, since it keeps each track as it was sent")
 	case !slices.Contains([]uint32{0, 360, 540, 720, 1080}, wish.Height):
 		return errors.New("the height must be 360, 540, 720 or 1080")
+	case wish.Layout != "":
+		return checkLayout(format, wish.Layout)
 	}
 	return nil
+}
+
+func checkLayout(format, layout string) error {
+	switch {
+	case format == Tracks:
+		return errors.New("the format tracks takes no layout, since it keeps each track as it was sent")
+	case !slices.Contains([]string{Speaker, Grid, Single}, layout):
+		return errors.New("the layout must be speaker, grid or single")
+	}
+	return nil
+}
+
+// SetLayout returns the entry that gives a recording a layout. If it has that one, the entry only repeats the state.
+func SetLayout(r *logpb.Recording, layout string) (*logpb.Entry, error) {
+	if err := checkLayout(r.Shown.Format, layout); err != nil {
+		return nil, err
+	}
+	if !Running(r.Shown.State) {
+		return nil, errors.New("the recording has been stopped")
+	}
+	return cmp.Or(change(r, func(r *logpb.Recording) { r.Shown.Layout = layout }), &logpb.Entry{Event: announcement(r)}), nil
 }
 
 // CheckSpace says why the list can take no further recording, if it cannot.
@@ -45,7 +68,7 @@ func (l List) CheckSpace() error {
 
 // Start returns the entry that starts a recording, for a wish that has passed Check.
 func Start(id, by string, wish *signalpb.StartRecording) *logpb.Entry {
-	shown := &adminpb.Recording{Id: id, State: Starting, Format: wish.Format, StartedBy: by}
+	shown := &adminpb.Recording{Id: id, State: Starting, Format: wish.Format, Layout: wish.Layout, StartedBy: by}
 	if wish.Format != Tracks {
 		shown.Height = cmp.Or(wish.Height, defaultHeight)
 	}

@@ -32,6 +32,7 @@ import type {
   Policy,
   Quality,
   Recording,
+  RecordingLayout,
   RemoteAudio,
   RoomEvents,
   State,
@@ -346,6 +347,13 @@ export class Room extends Emitter<RoomEvents> {
   async startRecording(format: "mp4" | "hls" | "tracks" = "mp4"): Promise<void> {
     checkChoice("format", format, ["mp4", "hls", "tracks"]);
     await this.#change({ case: "startRecording", value: { format } });
+  }
+
+  /** For moderators: changes the layout of one of `recordings`. A new one has "speaker". */
+  async setRecordingLayout(recording: Recording, layout: RecordingLayout): Promise<void> {
+    checkType("recording.id", recording?.id, "string");
+    checkChoice("layout", layout, ["speaker", "grid", "single"]);
+    await this.#change({ case: "recordingLayout", value: { id: recording.id, layout } });
   }
 
   /** For moderators: stops one of `recordings`. */

@@ -165,8 +165,8 @@ export class Roster {
     origins.set(entry, this.#origin);
   }
 
-  #record({ id, state, format, problem }: wire.Recording): Notice[] {
-    const recording = { id, format: format as Recording["format"], problem };
+  #record({ id, state, format, layout, problem }: wire.Recording): Notice[] {
+    const recording = { id, format, problem, ...(layout && { layout }) } as Omit<Recording, "state">;
     if (state === "starting" || state === "active" || state === "interrupted") {
       this.recordings.set(id, { ...recording, state });
       return [];

@@ -102,9 +102,14 @@ export interface Recording {
   /** In the other two states nothing is being kept, and that can change at any moment. */
   readonly state: "active" | "starting" | "interrupted";
   readonly format: "mp4" | "hls" | "rtmp" | "tracks";
+  /** Undefined for the format tracks. */
+  readonly layout?: RecordingLayout;
   /** What is wrong with it now, such as tracks that it leaves out, or "". */
   readonly problem: string;
 }
+
+/** The speaker with others beside her, everybody alike, or one picture at a time. A shared screen is always the main picture. */
+export type RecordingLayout = "speaker" | "grid" | "single";
 
 /** A recording that has left the roster. */
 export interface StoppedRecording extends Omit<Recording, "state"> {

@@ -1,0 +1,86 @@
+//go:build faults
+
+package recording
+
+import (
+	"errors"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/gateway/admin"
+	"github.com/lanternwork/lantern/proto/adminpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// expectAt wants some colours at a place in a film, one after another. It may begin black.
+func expectAt(t *testing.T, film, place string, x, y float64, want string) {
+	t.Helper()
+	if got := strings.TrimPrefix(scenes(lookAt(t, film, x, y)), "-"); got != want {
+		t.Errorf("%s of %s shows %q, want %q", place, filepath.Base(film), got, want)
+	}
+}
+
+func TestTheSpeakerLayoutShowsTheScreenOrElseWhoeverTalks(t *testing.T) {
+	t.Parallel()
+	m := newMeeting(t, cluster.Config{Recorders: 1}, nil)
+	ada, bob := m.converse()
+	check(t, m.host.StartRecording("mp4").Wait(m.deadline()))
+	id := m.host.Roster().Recordings[0].Id
+	m.awaitState("active", id)
+	const scene = 2 * time.Second
+	ada.quiet.Store(true)
+	bob.quiet.Store(false)
+	time.Sleep(2 * scene)
+	screen := ada.show(signalpb.Source_SOURCE_SCREEN, "lime", "302x700", false)
+	time.Sleep(scene)
+	check(t, screen.Unpublish().Wait(m.deadline()))
+	time.Sleep(scene)
+	bob.quiet.Store(true)
+	m.enter("李雷").hum(adaPitch) // He has no camera.
+	time.Sleep(2 * scene)
+	check(t, m.host.StopRecording(id).Wait(m.deadline()))
+	r := m.awaitEnd(id, unbroken)
+	film := filepath.Join(r.Location, "recording.mp4")
+	expectAt(t, film, "the main picture", 0.4, 0.3, "rbgb-")
+	// One face is in the middle of the column, and two are above and below that.
+	expectAt(t, film, "the upper face", 0.9, 0.35, "r-r")
+	expectAt(t, film, "the lower face", 0.9, 0.64, "b-b")
+	if r.StartedBy != "host" || r.Layout != "speaker" || len(r.Files[0].Holes) > 0 {
+		t.Errorf("the recording is %v", r)
+	}
+}
+
+func TestALayoutIsChangedWhileRecordingAndOutlastsTheRecorder(t *testing.T) {
+	t.Parallel()
+	m := newMeeting(t, cluster.Config{Recorders: 1}, nil)
+	m.converse()
+	ids := m.record("mp4", "hls")
+	setLayout := func(id, layout string) error {
+		return m.call(http.MethodPut, &adminpb.SetLayout{Layout: layout}, new(adminpb.Recording), admin.Path("rooms", roomName, "recordings", id, "layout"))
+	}
+	if refusal, _ := errors.AsType[*admin.Error](setLayout(ids[0], "circle")); refusal == nil || refusal.Status != http.StatusBadRequest {
+		t.Errorf("an unknown layout gets %v", refusal)
+	}
+	check(t, setLayout(ids[0], "grid"))
+	check(t, m.host.SetRecordingLayout(ids[1], "grid").Wait(m.deadline()))
+	m.addRecorder()
+	time.Sleep(5 * time.Second)
+	check(t, m.cluster.Process("rec1").Kill())
+	for _, id := range ids {
+		await(t, "the next recorder", func() bool { types, _ := m.hooks(id); return strings.Count(types, "active") == 2 })
+	}
+	time.Sleep(2 * time.Second)
+	m.stop(ids...)
+	for _, id := range ids {
+		r := m.awaitEnd(id, "starting active interrupted active finishing finished")
+		// Ada's picture reaches this place as the speaker's, and Bob's only in the grid.
+		colours := lookAt(t, filepath.Join(r.Location, r.Files[0].Name), 0.65, 0.5)
+		if got := strings.ReplaceAll(scenes(colours), "-", ""); got != "rb" && got != "rbb" || colours[len(colours)-1] == '-' || r.Layout != "grid" {
+			t.Errorf("%s shows %q, and has the layout %q", r.Format, scenes(colours), r.Layout)
+		}
+	}
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package ffmpeg
+
+import "os"
+
+// Unread returns 0, since only Linux tells a pipe's writer how many bytes wait in it.
+func Unread(*os.File) int { return 0 }

@@ -1,0 +1,137 @@
+package programme
+
+import (
+	"context"
+	"image"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const (
+	// mostKept is how many bytes of a track are kept from its last keyframe on, for a decoder that has to be replaced.
+	mostKept = 8 << 20
+	// longestReplay is how many frames are decoded again only to get pictures of a new size.
+	longestReplay = 2 * frameRate
+	// A track gets a new decoder at most every restartEvery, and is asked for a keyframe at most every askEvery.
+	restartEvery, askEvery = time.Second, 3 * time.Second
+)
+
+// videoFrame is a track's frame as it came.
+type videoFrame struct {
+	track uint32
+	codec signalpb.Codec
+	at    time.Time
+	key   bool
+	data  []byte
+}
+
+// feed turns one track's frames into pictures of its tile's size. ffmpeg's size is fixed when it starts, so a tile that changes
+// gets a new decoder, from a keyframe on. Until there is one, the canvas scales the old decoder's pictures.
+type feed struct {
+	Config
+	ctx     context.Context
+	keyless chan<- uint32
+	// frames begins with a keyframe, unless that is too far back. Its first has the number first, counted from 1.
+	frames []videoFrame
+	first  int64
+	// size counts their bytes, and due the frames whose time has come.
+	size, due int
+
+	decoder *decoder
+	// The decoder's first frame had the number began. One that had failed began at failedAt.
+	began, failedAt int64
+	started, asked  time.Time
+	// shown is the newest picture, or nil, and blindSince is when the feed lost its decoder, or zero.
+	shown      *canvas
+	blindSince time.Time
+}
+
+func (f *feed) add(frame videoFrame) {
+	f.frames, f.size = append(f.frames, frame), f.size+len(frame.data)
+}
+
+// advance forgets the frames that no picture from some time on needs.
+func (f *feed) advance(at time.Time) {
+	needed := 0
+	for ; f.due < len(f.frames) && !f.frames[f.due].at.After(at); f.due++ {
+		if f.frames[f.due].key {
+			needed = f.due
+		}
+	}
+	f.send()
+	if f.size > mostKept && needed == 0 && f.due > longestReplay {
+		needed = f.due - 1
+	}
+	for _, frame := range f.frames[:needed] {
+		f.size -= len(frame.data)
+	}
+	f.frames, f.first, f.due = slices.Delete(f.frames, 0, needed), f.first+int64(needed), f.due-needed
+}
+
+// send gives the decoder all frames that it lacks, so that their pictures are ready when their times come.
+func (f *feed) send() {
+	for f.decoder != nil && f.decoder.sent < f.first+int64(len(f.frames))-1 {
+		f.decoder.decode(f.frames[f.decoder.sent+1-f.first].data)
+	}
+}
+
+// fit starts a decoder, if the feed needs one for a size and can have it. Otherwise it may ask for a keyframe.
+func (f *feed) fit(size image.Point, at time.Time) {
+	if f.due == 0 || f.decoder != nil && f.decoder.size == size {
+		return
+	}
+	switch replayable := f.frames[0].key && f.first != f.failedAt && (f.decoder == nil || f.due <= longestReplay); {
+	case replayable && at.Sub(f.started) >= restartEvery:
+		f.stop()
+		f.decoder, f.began, f.started = startDecoder(f.ctx, f.FFmpeg, f.frames[0].codec, size, f.first), f.first, at
+		f.send()
+	case !replayable && at.Sub(f.asked) >= askEvery && !slices.ContainsFunc(f.frames[f.due:], func(v videoFrame) bool { return v.key }):
+		f.asked = at
+		select {
+		case f.keyless <- f.frames[0].track:
+		default: // The capture has ended.
+		}
+	}
+}
+
+// picture returns that of the last frame which is due, or else the newest before. It is valid until the next call.
+func (f *feed) picture(size image.Point, at time.Time) *canvas {
+	for failures := 0; f.decoder != nil; failures++ {
+		shown, err := f.decoder.through(f.first + int64(f.due) - 1)
+		if err == nil {
+			if shown != nil {
+				f.shown = shown
+			}
+			f.blindSince = time.Time{}
+			break
+		}
+		f.stop()
+		if f.ctx.Err() != nil {
+			break
+		}
+		slog.Warn("replacing a track's decoder", "track", f.frames[0].track, "error", err)
+		if failures > 0 { // The frames themselves may be the cause.
+			f.failedAt = f.began
+			break
+		}
+		f.started = time.Time{}
+		f.fit(size, at)
+	}
+	if f.decoder == nil && f.due > 0 {
+		if f.blindSince.IsZero() {
+			f.blindSince = at
+		}
+		f.Miss(f.blindSince, at)
+	}
+	return f.shown
+}
+
+func (f *feed) stop() {
+	if f.decoder != nil {
+		f.decoder.stop()
+		f.decoder = nil
+	}
+}
