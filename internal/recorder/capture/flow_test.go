@@ -54,9 +54,9 @@ func TestAReportShowsALossOnlyIfItsCountRisesWithNoPacket(t *testing.T) {
 func TestATrackOfWhichNoPacketEverComesIsAHole(t *testing.T) {
 	const screen, voice, shown = 7, 8, 9
 	for name, c := range map[string]struct {
-		report     client.SenderReport
+		report    client.SenderReport
 		programme bool
-		want       []uint32
+		want      []uint32
 	}{
 		"a screen":               {client.SenderReport{Packets: 50, Video: true, Slot: 1}, false, []uint32{screen}},
 		"the programme's screen": {client.SenderReport{Packets: 50, Video: true}, true, []uint32{shown}},

@@ -29,7 +29,7 @@ type pictures struct {
 	cued    []*cue
 
 	// The rest belongs to the caller of at. cues begins with the one that holds.
-	cues []*cue
+	cues   []*cue
 	data   []byte
 	canvas canvas
 	feeds  map[uint32]*feed
