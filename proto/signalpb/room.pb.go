@@ -343,7 +343,7 @@ func (x Leave_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Leave_Reason.Descriptor instead.
 func (Leave_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{27, 0}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type End_Reason int32
@@ -397,7 +397,7 @@ func (x End_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use End_Reason.Descriptor instead.
 func (End_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{31, 0}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{33, 0}
 }
 
 type Error_Code int32
@@ -483,7 +483,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{36, 0}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{38, 0}
 }
 
 // Roster is a room's public state at one log position.
@@ -1641,8 +1641,10 @@ type Track struct {
 	Layers []*Layer `protobuf:"bytes,6,rep,name=layers,proto3" json:"layers,omitempty"`
 	Muted  bool     `protobuf:"varint,7,opt,name=muted,proto3" json:"muted,omitempty"`
 	// The publisher's own notes, such as a name. They cannot be changed.
-	Attributes    map[string]string `protobuf:"bytes,8,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Encryption    Encryption        `protobuf:"varint,9,opt,name=encryption,proto3,enum=lantern.signal.Encryption" json:"encryption,omitempty"`
+	Attributes map[string]string `protobuf:"bytes,8,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Encryption Encryption        `protobuf:"varint,9,opt,name=encryption,proto3,enum=lantern.signal.Encryption" json:"encryption,omitempty"`
+	// If set, nobody else receives the track but recorders. It needs room version 6.
+	Viewers       *Viewers `protobuf:"bytes,600,opt,name=viewers,proto3" json:"viewers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1740,6 +1742,111 @@ func (x *Track) GetEncryption() Encryption {
 	return Encryption_ENCRYPTION_NONE
 }
 
+func (x *Track) GetViewers() *Viewers {
+	if x != nil {
+		return x.Viewers
+	}
+	return nil
+}
+
+type Viewers struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The worker sorts them.
+	Identities    []string `protobuf:"bytes,1,rep,name=identities,proto3" json:"identities,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Viewers) Reset() {
+	*x = Viewers{}
+	mi := &file_signalpb_room_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Viewers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Viewers) ProtoMessage() {}
+
+func (x *Viewers) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_room_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Viewers.ProtoReflect.Descriptor instead.
+func (*Viewers) Descriptor() ([]byte, []int) {
+	return file_signalpb_room_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Viewers) GetIdentities() []string {
+	if x != nil {
+		return x.Identities
+	}
+	return nil
+}
+
+// Restrict replaces the viewers of one of the actor's tracks. Further events clear the slots of those who may no longer receive it.
+type Restrict struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Track         uint32                 `protobuf:"varint,1,opt,name=track,proto3" json:"track,omitempty"`
+	Viewers       *Viewers               `protobuf:"bytes,2,opt,name=viewers,proto3" json:"viewers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restrict) Reset() {
+	*x = Restrict{}
+	mi := &file_signalpb_room_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restrict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restrict) ProtoMessage() {}
+
+func (x *Restrict) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_room_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restrict.ProtoReflect.Descriptor instead.
+func (*Restrict) Descriptor() ([]byte, []int) {
+	return file_signalpb_room_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Restrict) GetTrack() uint32 {
+	if x != nil {
+		return x.Track
+	}
+	return 0
+}
+
+func (x *Restrict) GetViewers() *Viewers {
+	if x != nil {
+		return x.Viewers
+	}
+	return nil
+}
+
 type Layer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if the track has one layer.
@@ -1757,7 +1864,7 @@ type Layer struct {
 
 func (x *Layer) Reset() {
 	*x = Layer{}
-	mi := &file_signalpb_room_proto_msgTypes[15]
+	mi := &file_signalpb_room_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1876,7 @@ func (x *Layer) String() string {
 func (*Layer) ProtoMessage() {}
 
 func (x *Layer) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[15]
+	mi := &file_signalpb_room_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1889,7 @@ func (x *Layer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layer.ProtoReflect.Descriptor instead.
 func (*Layer) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{15}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Layer) GetRid() string {
@@ -1892,7 +1999,7 @@ type Transport struct {
 
 func (x *Transport) Reset() {
 	*x = Transport{}
-	mi := &file_signalpb_room_proto_msgTypes[16]
+	mi := &file_signalpb_room_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2011,7 @@ func (x *Transport) String() string {
 func (*Transport) ProtoMessage() {}
 
 func (x *Transport) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[16]
+	mi := &file_signalpb_room_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2024,7 @@ func (x *Transport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transport.ProtoReflect.Descriptor instead.
 func (*Transport) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{16}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Transport) GetFingerprint() []byte {
@@ -2128,7 +2235,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_signalpb_room_proto_msgTypes[17]
+	mi := &file_signalpb_room_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2247,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[17]
+	mi := &file_signalpb_room_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2260,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{17}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *View) GetIdentity() string {
@@ -2187,6 +2294,7 @@ type Change struct {
 	//	*Change_Extend
 	//	*Change_GrowSlots
 	//	*Change_Move
+	//	*Change_Restrict
 	Kind          isChange_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2194,7 +2302,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_signalpb_room_proto_msgTypes[18]
+	mi := &file_signalpb_room_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2314,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[18]
+	mi := &file_signalpb_room_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2327,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{18}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Change) GetKind() isChange_Kind {
@@ -2409,6 +2517,15 @@ func (x *Change) GetMove() *Move {
 	return nil
 }
 
+func (x *Change) GetRestrict() *Restrict {
+	if x != nil {
+		if x, ok := x.Kind.(*Change_Restrict); ok {
+			return x.Restrict
+		}
+	}
+	return nil
+}
+
 type isChange_Kind interface {
 	isChange_Kind()
 }
@@ -2496,6 +2613,10 @@ type Change_Move struct {
 	Move *Move `protobuf:"bytes,180,opt,name=move,proto3,oneof"`
 }
 
+type Change_Restrict struct {
+	Restrict *Restrict `protobuf:"bytes,600,opt,name=restrict,proto3,oneof"`
+}
+
 func (*Change_Publish) isChange_Kind() {}
 
 func (*Change_Unpublish) isChange_Kind() {}
@@ -2536,6 +2657,8 @@ func (*Change_GrowSlots) isChange_Kind() {}
 
 func (*Change_Move) isChange_Kind() {}
 
+func (*Change_Restrict) isChange_Kind() {}
+
 // Event is one entry of the room's log, less its secrets.
 type Event struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2559,6 +2682,7 @@ type Event struct {
 	//	*Event_Granted
 	//	*Event_Policy
 	//	*Event_Recording
+	//	*Event_Restricted
 	//	*Event_Subscribed
 	//	*Event_Reconnected
 	//	*Event_Rejected
@@ -2574,7 +2698,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_signalpb_room_proto_msgTypes[19]
+	mi := &file_signalpb_room_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2586,7 +2710,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[19]
+	mi := &file_signalpb_room_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2599,7 +2723,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{19}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Event) GetPosition() uint64 {
@@ -2747,6 +2871,15 @@ func (x *Event) GetRecording() *Recording {
 	return nil
 }
 
+func (x *Event) GetRestricted() *Restrict {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Restricted); ok {
+			return x.Restricted
+		}
+	}
+	return nil
+}
+
 func (x *Event) GetSubscribed() *Subscription {
 	if x != nil {
 		if x, ok := x.Kind.(*Event_Subscribed); ok {
@@ -2877,6 +3010,10 @@ type Event_Recording struct {
 	Recording *Recording `protobuf:"bytes,160,opt,name=recording,proto3,oneof"`
 }
 
+type Event_Restricted struct {
+	Restricted *Restrict `protobuf:"bytes,600,opt,name=restricted,proto3,oneof"`
+}
+
 type Event_Subscribed struct {
 	// The rest go only to their actor, and to holders of the full feed.
 	Subscribed *Subscription `protobuf:"bytes,14,opt,name=subscribed,proto3,oneof"`
@@ -2937,6 +3074,8 @@ func (*Event_Policy) isEvent_Kind() {}
 
 func (*Event_Recording) isEvent_Kind() {}
 
+func (*Event_Restricted) isEvent_Kind() {}
+
 func (*Event_Subscribed) isEvent_Kind() {}
 
 func (*Event_Reconnected) isEvent_Kind() {}
@@ -2966,7 +3105,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_signalpb_room_proto_msgTypes[20]
+	mi := &file_signalpb_room_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2978,7 +3117,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[20]
+	mi := &file_signalpb_room_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2991,7 +3130,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{20}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Move) GetTo() string {
@@ -3031,7 +3170,7 @@ type MoveResult struct {
 
 func (x *MoveResult) Reset() {
 	*x = MoveResult{}
-	mi := &file_signalpb_room_proto_msgTypes[21]
+	mi := &file_signalpb_room_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3043,7 +3182,7 @@ func (x *MoveResult) String() string {
 func (*MoveResult) ProtoMessage() {}
 
 func (x *MoveResult) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[21]
+	mi := &file_signalpb_room_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3195,7 @@ func (x *MoveResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveResult.ProtoReflect.Descriptor instead.
 func (*MoveResult) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{21}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MoveResult) GetTo() string {
@@ -3096,7 +3235,7 @@ type Unpublish struct {
 
 func (x *Unpublish) Reset() {
 	*x = Unpublish{}
-	mi := &file_signalpb_room_proto_msgTypes[22]
+	mi := &file_signalpb_room_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3247,7 @@ func (x *Unpublish) String() string {
 func (*Unpublish) ProtoMessage() {}
 
 func (x *Unpublish) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[22]
+	mi := &file_signalpb_room_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +3260,7 @@ func (x *Unpublish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unpublish.ProtoReflect.Descriptor instead.
 func (*Unpublish) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{22}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Unpublish) GetTrack() uint32 {
@@ -3141,7 +3280,7 @@ type Mute struct {
 
 func (x *Mute) Reset() {
 	*x = Mute{}
-	mi := &file_signalpb_room_proto_msgTypes[23]
+	mi := &file_signalpb_room_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3153,7 +3292,7 @@ func (x *Mute) String() string {
 func (*Mute) ProtoMessage() {}
 
 func (x *Mute) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[23]
+	mi := &file_signalpb_room_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3166,7 +3305,7 @@ func (x *Mute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mute.ProtoReflect.Descriptor instead.
 func (*Mute) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{23}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Mute) GetTrack() uint32 {
@@ -3199,7 +3338,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_signalpb_room_proto_msgTypes[24]
+	mi := &file_signalpb_room_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3211,7 +3350,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[24]
+	mi := &file_signalpb_room_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3224,7 +3363,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{24}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Subscription) GetSlot() uint32 {
@@ -3260,7 +3399,7 @@ type GrowSlots struct {
 
 func (x *GrowSlots) Reset() {
 	*x = GrowSlots{}
-	mi := &file_signalpb_room_proto_msgTypes[25]
+	mi := &file_signalpb_room_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3272,7 +3411,7 @@ func (x *GrowSlots) String() string {
 func (*GrowSlots) ProtoMessage() {}
 
 func (x *GrowSlots) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[25]
+	mi := &file_signalpb_room_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3285,7 +3424,7 @@ func (x *GrowSlots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrowSlots.ProtoReflect.Descriptor instead.
 func (*GrowSlots) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{25}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GrowSlots) GetVideoSlots() uint32 {
@@ -3313,7 +3452,7 @@ type AddedSlots struct {
 
 func (x *AddedSlots) Reset() {
 	*x = AddedSlots{}
-	mi := &file_signalpb_room_proto_msgTypes[26]
+	mi := &file_signalpb_room_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3325,7 +3464,7 @@ func (x *AddedSlots) String() string {
 func (*AddedSlots) ProtoMessage() {}
 
 func (x *AddedSlots) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[26]
+	mi := &file_signalpb_room_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3338,7 +3477,7 @@ func (x *AddedSlots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedSlots.ProtoReflect.Descriptor instead.
 func (*AddedSlots) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{26}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AddedSlots) GetKinds() []SlotKind {
@@ -3364,7 +3503,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_signalpb_room_proto_msgTypes[27]
+	mi := &file_signalpb_room_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3515,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[27]
+	mi := &file_signalpb_room_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3528,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{27}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Leave) GetParticipant() uint32 {
@@ -3439,7 +3578,7 @@ type Attributes struct {
 
 func (x *Attributes) Reset() {
 	*x = Attributes{}
-	mi := &file_signalpb_room_proto_msgTypes[28]
+	mi := &file_signalpb_room_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3451,7 +3590,7 @@ func (x *Attributes) String() string {
 func (*Attributes) ProtoMessage() {}
 
 func (x *Attributes) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[28]
+	mi := &file_signalpb_room_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3464,7 +3603,7 @@ func (x *Attributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attributes.ProtoReflect.Descriptor instead.
 func (*Attributes) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{28}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Attributes) GetParticipant() uint32 {
@@ -3490,7 +3629,7 @@ type Metadata struct {
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_signalpb_room_proto_msgTypes[29]
+	mi := &file_signalpb_room_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3502,7 +3641,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[29]
+	mi := &file_signalpb_room_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3515,7 +3654,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{29}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Metadata) GetValue() string {
@@ -3546,7 +3685,7 @@ type AppMessage struct {
 
 func (x *AppMessage) Reset() {
 	*x = AppMessage{}
-	mi := &file_signalpb_room_proto_msgTypes[30]
+	mi := &file_signalpb_room_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3558,7 +3697,7 @@ func (x *AppMessage) String() string {
 func (*AppMessage) ProtoMessage() {}
 
 func (x *AppMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[30]
+	mi := &file_signalpb_room_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3571,7 +3710,7 @@ func (x *AppMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppMessage.ProtoReflect.Descriptor instead.
 func (*AppMessage) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{30}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AppMessage) GetTopic() string {
@@ -3633,7 +3772,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_signalpb_room_proto_msgTypes[31]
+	mi := &file_signalpb_room_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3645,7 +3784,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[31]
+	mi := &file_signalpb_room_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3658,7 +3797,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{31}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *End) GetReason() End_Reason {
@@ -3678,7 +3817,7 @@ type Barred struct {
 
 func (x *Barred) Reset() {
 	*x = Barred{}
-	mi := &file_signalpb_room_proto_msgTypes[32]
+	mi := &file_signalpb_room_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3690,7 +3829,7 @@ func (x *Barred) String() string {
 func (*Barred) ProtoMessage() {}
 
 func (x *Barred) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[32]
+	mi := &file_signalpb_room_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3703,7 +3842,7 @@ func (x *Barred) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barred.ProtoReflect.Descriptor instead.
 func (*Barred) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{32}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Barred) GetIdentity() string {
@@ -3723,7 +3862,7 @@ type Readmit struct {
 
 func (x *Readmit) Reset() {
 	*x = Readmit{}
-	mi := &file_signalpb_room_proto_msgTypes[33]
+	mi := &file_signalpb_room_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3735,7 +3874,7 @@ func (x *Readmit) String() string {
 func (*Readmit) ProtoMessage() {}
 
 func (x *Readmit) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[33]
+	mi := &file_signalpb_room_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3748,7 +3887,7 @@ func (x *Readmit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readmit.ProtoReflect.Descriptor instead.
 func (*Readmit) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{33}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Readmit) GetIdentity() string {
@@ -3768,7 +3907,7 @@ type Reconnected struct {
 
 func (x *Reconnected) Reset() {
 	*x = Reconnected{}
-	mi := &file_signalpb_room_proto_msgTypes[34]
+	mi := &file_signalpb_room_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3780,7 +3919,7 @@ func (x *Reconnected) String() string {
 func (*Reconnected) ProtoMessage() {}
 
 func (x *Reconnected) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[34]
+	mi := &file_signalpb_room_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3793,7 +3932,7 @@ func (x *Reconnected) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconnected.ProtoReflect.Descriptor instead.
 func (*Reconnected) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{34}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Reconnected) GetExtended() bool {
@@ -3817,7 +3956,7 @@ type Moved struct {
 
 func (x *Moved) Reset() {
 	*x = Moved{}
-	mi := &file_signalpb_room_proto_msgTypes[35]
+	mi := &file_signalpb_room_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3829,7 +3968,7 @@ func (x *Moved) String() string {
 func (*Moved) ProtoMessage() {}
 
 func (x *Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[35]
+	mi := &file_signalpb_room_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3842,7 +3981,7 @@ func (x *Moved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moved.ProtoReflect.Descriptor instead.
 func (*Moved) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{35}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Moved) GetEpoch() uint64 {
@@ -3885,7 +4024,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_signalpb_room_proto_msgTypes[36]
+	mi := &file_signalpb_room_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3897,7 +4036,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[36]
+	mi := &file_signalpb_room_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3910,7 +4049,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{36}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -4101,7 +4240,7 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x11downlink_estimate\x18\n" +
 	" \x01(\rR\x10downlinkEstimate\x12\x16\n" +
 	"\x06paused\x18\v \x03(\rR\x06paused\x12\x12\n" +
-	"\x04path\x18\f \x01(\tR\x04path\"\xaf\x03\n" +
+	"\x04path\x18\f \x01(\tR\x04path\"\xe3\x03\n" +
 	"\x05Track\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\rR\vparticipant\x12.\n" +
@@ -4115,10 +4254,18 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"attributes\x12:\n" +
 	"\n" +
 	"encryption\x18\t \x01(\x0e2\x1a.lantern.signal.EncryptionR\n" +
-	"encryption\x1a=\n" +
+	"encryption\x122\n" +
+	"\aviewers\x18\xd8\x04 \x01(\v2\x17.lantern.signal.ViewersR\aviewers\x1a=\n" +
 	"\x0fAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x90\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\")\n" +
+	"\aViewers\x12\x1e\n" +
+	"\n" +
+	"identities\x18\x01 \x03(\tR\n" +
+	"identities\"S\n" +
+	"\bRestrict\x12\x14\n" +
+	"\x05track\x18\x01 \x01(\rR\x05track\x121\n" +
+	"\aviewers\x18\x02 \x01(\v2\x17.lantern.signal.ViewersR\aviewers\"\x90\x01\n" +
 	"\x05Layer\x12\x10\n" +
 	"\x03rid\x18\x01 \x01(\tR\x03rid\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\rR\x05width\x12\x16\n" +
@@ -4163,7 +4310,7 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\rfollows_moves\x18\xb4\x01 \x01(\bR\ffollowsMovesB\x0f\n" +
 	"\r_talker_slots\"\"\n" +
 	"\x04View\x12\x1a\n" +
-	"\bidentity\x18\x01 \x01(\tR\bidentity\"\xfb\b\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\"\xb4\t\n" +
 	"\x06Change\x121\n" +
 	"\apublish\x18\x01 \x01(\v2\x15.lantern.signal.TrackH\x00R\apublish\x129\n" +
 	"\tunpublish\x18\x02 \x01(\v2\x19.lantern.signal.UnpublishH\x00R\tunpublish\x12*\n" +
@@ -4188,8 +4335,10 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x06extend\x18\xaa\x01 \x01(\v2\x19.lantern.signal.TransportH\x00R\x06extend\x12;\n" +
 	"\n" +
 	"grow_slots\x18\x9a\x03 \x01(\v2\x19.lantern.signal.GrowSlotsH\x00R\tgrowSlots\x12+\n" +
-	"\x04move\x18\xb4\x01 \x01(\v2\x14.lantern.signal.MoveH\x00R\x04moveB\x06\n" +
-	"\x04kind\"\xe2\t\n" +
+	"\x04move\x18\xb4\x01 \x01(\v2\x14.lantern.signal.MoveH\x00R\x04move\x127\n" +
+	"\brestrict\x18\xd8\x04 \x01(\v2\x18.lantern.signal.RestrictH\x00R\brestrictB\x06\n" +
+	"\x04kind\"\x9f\n" +
+	"\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\rR\x05actor\x12\x18\n" +
@@ -4209,7 +4358,10 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x05moved\x18\r \x01(\v2\x15.lantern.signal.MovedH\x00R\x05moved\x123\n" +
 	"\agranted\x18\x13 \x01(\v2\x17.lantern.signal.GrantedH\x00R\agranted\x120\n" +
 	"\x06policy\x18\x14 \x01(\v2\x16.lantern.signal.PolicyH\x00R\x06policy\x12:\n" +
-	"\trecording\x18\xa0\x01 \x01(\v2\x19.lantern.signal.RecordingH\x00R\trecording\x12>\n" +
+	"\trecording\x18\xa0\x01 \x01(\v2\x19.lantern.signal.RecordingH\x00R\trecording\x12;\n" +
+	"\n" +
+	"restricted\x18\xd8\x04 \x01(\v2\x18.lantern.signal.RestrictH\x00R\n" +
+	"restricted\x12>\n" +
 	"\n" +
 	"subscribed\x18\x0e \x01(\v2\x1c.lantern.signal.SubscriptionH\x00R\n" +
 	"subscribed\x12?\n" +
@@ -4362,7 +4514,7 @@ func file_signalpb_room_proto_rawDescGZIP() []byte {
 }
 
 var file_signalpb_room_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_signalpb_room_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_signalpb_room_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_signalpb_room_proto_goTypes = []any{
 	(Source)(0),             // 0: lantern.signal.Source
 	(Codec)(0),              // 1: lantern.signal.Codec
@@ -4387,102 +4539,108 @@ var file_signalpb_room_proto_goTypes = []any{
 	(*Connections)(nil),     // 20: lantern.signal.Connections
 	(*Connection)(nil),      // 21: lantern.signal.Connection
 	(*Track)(nil),           // 22: lantern.signal.Track
-	(*Layer)(nil),           // 23: lantern.signal.Layer
-	(*Transport)(nil),       // 24: lantern.signal.Transport
-	(*View)(nil),            // 25: lantern.signal.View
-	(*Change)(nil),          // 26: lantern.signal.Change
-	(*Event)(nil),           // 27: lantern.signal.Event
-	(*Move)(nil),            // 28: lantern.signal.Move
-	(*MoveResult)(nil),      // 29: lantern.signal.MoveResult
-	(*Unpublish)(nil),       // 30: lantern.signal.Unpublish
-	(*Mute)(nil),            // 31: lantern.signal.Mute
-	(*Subscription)(nil),    // 32: lantern.signal.Subscription
-	(*GrowSlots)(nil),       // 33: lantern.signal.GrowSlots
-	(*AddedSlots)(nil),      // 34: lantern.signal.AddedSlots
-	(*Leave)(nil),           // 35: lantern.signal.Leave
-	(*Attributes)(nil),      // 36: lantern.signal.Attributes
-	(*Metadata)(nil),        // 37: lantern.signal.Metadata
-	(*AppMessage)(nil),      // 38: lantern.signal.AppMessage
-	(*End)(nil),             // 39: lantern.signal.End
-	(*Barred)(nil),          // 40: lantern.signal.Barred
-	(*Readmit)(nil),         // 41: lantern.signal.Readmit
-	(*Reconnected)(nil),     // 42: lantern.signal.Reconnected
-	(*Moved)(nil),           // 43: lantern.signal.Moved
-	(*Error)(nil),           // 44: lantern.signal.Error
-	nil,                     // 45: lantern.signal.Participant.AttributesEntry
-	nil,                     // 46: lantern.signal.Track.AttributesEntry
-	nil,                     // 47: lantern.signal.Attributes.ValuesEntry
-	(*Summary)(nil),         // 48: lantern.signal.Summary
+	(*Viewers)(nil),         // 23: lantern.signal.Viewers
+	(*Restrict)(nil),        // 24: lantern.signal.Restrict
+	(*Layer)(nil),           // 25: lantern.signal.Layer
+	(*Transport)(nil),       // 26: lantern.signal.Transport
+	(*View)(nil),            // 27: lantern.signal.View
+	(*Change)(nil),          // 28: lantern.signal.Change
+	(*Event)(nil),           // 29: lantern.signal.Event
+	(*Move)(nil),            // 30: lantern.signal.Move
+	(*MoveResult)(nil),      // 31: lantern.signal.MoveResult
+	(*Unpublish)(nil),       // 32: lantern.signal.Unpublish
+	(*Mute)(nil),            // 33: lantern.signal.Mute
+	(*Subscription)(nil),    // 34: lantern.signal.Subscription
+	(*GrowSlots)(nil),       // 35: lantern.signal.GrowSlots
+	(*AddedSlots)(nil),      // 36: lantern.signal.AddedSlots
+	(*Leave)(nil),           // 37: lantern.signal.Leave
+	(*Attributes)(nil),      // 38: lantern.signal.Attributes
+	(*Metadata)(nil),        // 39: lantern.signal.Metadata
+	(*AppMessage)(nil),      // 40: lantern.signal.AppMessage
+	(*End)(nil),             // 41: lantern.signal.End
+	(*Barred)(nil),          // 42: lantern.signal.Barred
+	(*Readmit)(nil),         // 43: lantern.signal.Readmit
+	(*Reconnected)(nil),     // 44: lantern.signal.Reconnected
+	(*Moved)(nil),           // 45: lantern.signal.Moved
+	(*Error)(nil),           // 46: lantern.signal.Error
+	nil,                     // 47: lantern.signal.Participant.AttributesEntry
+	nil,                     // 48: lantern.signal.Track.AttributesEntry
+	nil,                     // 49: lantern.signal.Attributes.ValuesEntry
+	(*Summary)(nil),         // 50: lantern.signal.Summary
 }
 var file_signalpb_room_proto_depIdxs = []int32{
 	9,  // 0: lantern.signal.Roster.participants:type_name -> lantern.signal.Participant
 	22, // 1: lantern.signal.Roster.tracks:type_name -> lantern.signal.Track
 	13, // 2: lantern.signal.Roster.policy:type_name -> lantern.signal.Policy
 	16, // 3: lantern.signal.Roster.recordings:type_name -> lantern.signal.Recording
-	45, // 4: lantern.signal.Participant.attributes:type_name -> lantern.signal.Participant.AttributesEntry
+	47, // 4: lantern.signal.Participant.attributes:type_name -> lantern.signal.Participant.AttributesEntry
 	10, // 5: lantern.signal.Participant.grants:type_name -> lantern.signal.Grants
 	10, // 6: lantern.signal.Granted.grants:type_name -> lantern.signal.Grants
 	4,  // 7: lantern.signal.Guest.state:type_name -> lantern.signal.Guest.State
 	21, // 8: lantern.signal.Connections.connections:type_name -> lantern.signal.Connection
-	48, // 9: lantern.signal.Connections.summary:type_name -> lantern.signal.Summary
+	50, // 9: lantern.signal.Connections.summary:type_name -> lantern.signal.Summary
 	0,  // 10: lantern.signal.Track.source:type_name -> lantern.signal.Source
 	1,  // 11: lantern.signal.Track.codec:type_name -> lantern.signal.Codec
-	23, // 12: lantern.signal.Track.layers:type_name -> lantern.signal.Layer
-	46, // 13: lantern.signal.Track.attributes:type_name -> lantern.signal.Track.AttributesEntry
+	25, // 12: lantern.signal.Track.layers:type_name -> lantern.signal.Layer
+	48, // 13: lantern.signal.Track.attributes:type_name -> lantern.signal.Track.AttributesEntry
 	2,  // 14: lantern.signal.Track.encryption:type_name -> lantern.signal.Encryption
-	2,  // 15: lantern.signal.Transport.encryption:type_name -> lantern.signal.Encryption
-	25, // 16: lantern.signal.Transport.view:type_name -> lantern.signal.View
-	22, // 17: lantern.signal.Change.publish:type_name -> lantern.signal.Track
-	30, // 18: lantern.signal.Change.unpublish:type_name -> lantern.signal.Unpublish
-	31, // 19: lantern.signal.Change.mute:type_name -> lantern.signal.Mute
-	32, // 20: lantern.signal.Change.subscribe:type_name -> lantern.signal.Subscription
-	35, // 21: lantern.signal.Change.leave:type_name -> lantern.signal.Leave
-	24, // 22: lantern.signal.Change.reconnect:type_name -> lantern.signal.Transport
-	36, // 23: lantern.signal.Change.attributes:type_name -> lantern.signal.Attributes
-	37, // 24: lantern.signal.Change.metadata:type_name -> lantern.signal.Metadata
-	38, // 25: lantern.signal.Change.message:type_name -> lantern.signal.AppMessage
-	39, // 26: lantern.signal.Change.end:type_name -> lantern.signal.End
-	41, // 27: lantern.signal.Change.readmit:type_name -> lantern.signal.Readmit
-	11, // 28: lantern.signal.Change.grants:type_name -> lantern.signal.GrantsChange
-	13, // 29: lantern.signal.Change.policy:type_name -> lantern.signal.Policy
-	15, // 30: lantern.signal.Change.admit:type_name -> lantern.signal.Admit
-	17, // 31: lantern.signal.Change.start_recording:type_name -> lantern.signal.StartRecording
-	19, // 32: lantern.signal.Change.stop_recording:type_name -> lantern.signal.StopRecording
-	18, // 33: lantern.signal.Change.recording_layout:type_name -> lantern.signal.RecordingLayout
-	24, // 34: lantern.signal.Change.extend:type_name -> lantern.signal.Transport
-	33, // 35: lantern.signal.Change.grow_slots:type_name -> lantern.signal.GrowSlots
-	28, // 36: lantern.signal.Change.move:type_name -> lantern.signal.Move
-	9,  // 37: lantern.signal.Event.joined:type_name -> lantern.signal.Participant
-	35, // 38: lantern.signal.Event.left:type_name -> lantern.signal.Leave
-	22, // 39: lantern.signal.Event.published:type_name -> lantern.signal.Track
-	30, // 40: lantern.signal.Event.unpublished:type_name -> lantern.signal.Unpublish
-	31, // 41: lantern.signal.Event.muted:type_name -> lantern.signal.Mute
-	36, // 42: lantern.signal.Event.attributes:type_name -> lantern.signal.Attributes
-	37, // 43: lantern.signal.Event.metadata:type_name -> lantern.signal.Metadata
-	38, // 44: lantern.signal.Event.message:type_name -> lantern.signal.AppMessage
-	39, // 45: lantern.signal.Event.ended:type_name -> lantern.signal.End
-	43, // 46: lantern.signal.Event.moved:type_name -> lantern.signal.Moved
-	12, // 47: lantern.signal.Event.granted:type_name -> lantern.signal.Granted
-	13, // 48: lantern.signal.Event.policy:type_name -> lantern.signal.Policy
-	16, // 49: lantern.signal.Event.recording:type_name -> lantern.signal.Recording
-	32, // 50: lantern.signal.Event.subscribed:type_name -> lantern.signal.Subscription
-	42, // 51: lantern.signal.Event.reconnected:type_name -> lantern.signal.Reconnected
-	44, // 52: lantern.signal.Event.rejected:type_name -> lantern.signal.Error
-	41, // 53: lantern.signal.Event.readmitted:type_name -> lantern.signal.Readmit
-	40, // 54: lantern.signal.Event.barred:type_name -> lantern.signal.Barred
-	14, // 55: lantern.signal.Event.guest:type_name -> lantern.signal.Guest
-	34, // 56: lantern.signal.Event.slots_grown:type_name -> lantern.signal.AddedSlots
-	29, // 57: lantern.signal.Event.move_result:type_name -> lantern.signal.MoveResult
-	3,  // 58: lantern.signal.AddedSlots.kinds:type_name -> lantern.signal.SlotKind
-	5,  // 59: lantern.signal.Leave.reason:type_name -> lantern.signal.Leave.Reason
-	47, // 60: lantern.signal.Attributes.values:type_name -> lantern.signal.Attributes.ValuesEntry
-	6,  // 61: lantern.signal.End.reason:type_name -> lantern.signal.End.Reason
-	7,  // 62: lantern.signal.Error.code:type_name -> lantern.signal.Error.Code
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	23, // 15: lantern.signal.Track.viewers:type_name -> lantern.signal.Viewers
+	23, // 16: lantern.signal.Restrict.viewers:type_name -> lantern.signal.Viewers
+	2,  // 17: lantern.signal.Transport.encryption:type_name -> lantern.signal.Encryption
+	27, // 18: lantern.signal.Transport.view:type_name -> lantern.signal.View
+	22, // 19: lantern.signal.Change.publish:type_name -> lantern.signal.Track
+	32, // 20: lantern.signal.Change.unpublish:type_name -> lantern.signal.Unpublish
+	33, // 21: lantern.signal.Change.mute:type_name -> lantern.signal.Mute
+	34, // 22: lantern.signal.Change.subscribe:type_name -> lantern.signal.Subscription
+	37, // 23: lantern.signal.Change.leave:type_name -> lantern.signal.Leave
+	26, // 24: lantern.signal.Change.reconnect:type_name -> lantern.signal.Transport
+	38, // 25: lantern.signal.Change.attributes:type_name -> lantern.signal.Attributes
+	39, // 26: lantern.signal.Change.metadata:type_name -> lantern.signal.Metadata
+	40, // 27: lantern.signal.Change.message:type_name -> lantern.signal.AppMessage
+	41, // 28: lantern.signal.Change.end:type_name -> lantern.signal.End
+	43, // 29: lantern.signal.Change.readmit:type_name -> lantern.signal.Readmit
+	11, // 30: lantern.signal.Change.grants:type_name -> lantern.signal.GrantsChange
+	13, // 31: lantern.signal.Change.policy:type_name -> lantern.signal.Policy
+	15, // 32: lantern.signal.Change.admit:type_name -> lantern.signal.Admit
+	17, // 33: lantern.signal.Change.start_recording:type_name -> lantern.signal.StartRecording
+	19, // 34: lantern.signal.Change.stop_recording:type_name -> lantern.signal.StopRecording
+	18, // 35: lantern.signal.Change.recording_layout:type_name -> lantern.signal.RecordingLayout
+	26, // 36: lantern.signal.Change.extend:type_name -> lantern.signal.Transport
+	35, // 37: lantern.signal.Change.grow_slots:type_name -> lantern.signal.GrowSlots
+	30, // 38: lantern.signal.Change.move:type_name -> lantern.signal.Move
+	24, // 39: lantern.signal.Change.restrict:type_name -> lantern.signal.Restrict
+	9,  // 40: lantern.signal.Event.joined:type_name -> lantern.signal.Participant
+	37, // 41: lantern.signal.Event.left:type_name -> lantern.signal.Leave
+	22, // 42: lantern.signal.Event.published:type_name -> lantern.signal.Track
+	32, // 43: lantern.signal.Event.unpublished:type_name -> lantern.signal.Unpublish
+	33, // 44: lantern.signal.Event.muted:type_name -> lantern.signal.Mute
+	38, // 45: lantern.signal.Event.attributes:type_name -> lantern.signal.Attributes
+	39, // 46: lantern.signal.Event.metadata:type_name -> lantern.signal.Metadata
+	40, // 47: lantern.signal.Event.message:type_name -> lantern.signal.AppMessage
+	41, // 48: lantern.signal.Event.ended:type_name -> lantern.signal.End
+	45, // 49: lantern.signal.Event.moved:type_name -> lantern.signal.Moved
+	12, // 50: lantern.signal.Event.granted:type_name -> lantern.signal.Granted
+	13, // 51: lantern.signal.Event.policy:type_name -> lantern.signal.Policy
+	16, // 52: lantern.signal.Event.recording:type_name -> lantern.signal.Recording
+	24, // 53: lantern.signal.Event.restricted:type_name -> lantern.signal.Restrict
+	34, // 54: lantern.signal.Event.subscribed:type_name -> lantern.signal.Subscription
+	44, // 55: lantern.signal.Event.reconnected:type_name -> lantern.signal.Reconnected
+	46, // 56: lantern.signal.Event.rejected:type_name -> lantern.signal.Error
+	43, // 57: lantern.signal.Event.readmitted:type_name -> lantern.signal.Readmit
+	42, // 58: lantern.signal.Event.barred:type_name -> lantern.signal.Barred
+	14, // 59: lantern.signal.Event.guest:type_name -> lantern.signal.Guest
+	36, // 60: lantern.signal.Event.slots_grown:type_name -> lantern.signal.AddedSlots
+	31, // 61: lantern.signal.Event.move_result:type_name -> lantern.signal.MoveResult
+	3,  // 62: lantern.signal.AddedSlots.kinds:type_name -> lantern.signal.SlotKind
+	5,  // 63: lantern.signal.Leave.reason:type_name -> lantern.signal.Leave.Reason
+	49, // 64: lantern.signal.Attributes.values:type_name -> lantern.signal.Attributes.ValuesEntry
+	6,  // 65: lantern.signal.End.reason:type_name -> lantern.signal.End.Reason
+	7,  // 66: lantern.signal.Error.code:type_name -> lantern.signal.Error.Code
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_room_proto_init() }
@@ -4494,8 +4652,8 @@ func file_signalpb_room_proto_init() {
 	file_signalpb_room_proto_msgTypes[2].OneofWrappers = []any{}
 	file_signalpb_room_proto_msgTypes[3].OneofWrappers = []any{}
 	file_signalpb_room_proto_msgTypes[5].OneofWrappers = []any{}
-	file_signalpb_room_proto_msgTypes[16].OneofWrappers = []any{}
-	file_signalpb_room_proto_msgTypes[18].OneofWrappers = []any{
+	file_signalpb_room_proto_msgTypes[18].OneofWrappers = []any{}
+	file_signalpb_room_proto_msgTypes[20].OneofWrappers = []any{
 		(*Change_Publish)(nil),
 		(*Change_Unpublish)(nil),
 		(*Change_Mute)(nil),
@@ -4516,8 +4674,9 @@ func file_signalpb_room_proto_init() {
 		(*Change_Extend)(nil),
 		(*Change_GrowSlots)(nil),
 		(*Change_Move)(nil),
+		(*Change_Restrict)(nil),
 	}
-	file_signalpb_room_proto_msgTypes[19].OneofWrappers = []any{
+	file_signalpb_room_proto_msgTypes[21].OneofWrappers = []any{
 		(*Event_Joined)(nil),
 		(*Event_Left)(nil),
 		(*Event_Published)(nil),
@@ -4531,6 +4690,7 @@ func file_signalpb_room_proto_init() {
 		(*Event_Granted)(nil),
 		(*Event_Policy)(nil),
 		(*Event_Recording)(nil),
+		(*Event_Restricted)(nil),
 		(*Event_Subscribed)(nil),
 		(*Event_Reconnected)(nil),
 		(*Event_Rejected)(nil),
@@ -4546,7 +4706,7 @@ func file_signalpb_room_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_signalpb_room_proto_rawDesc), len(file_signalpb_room_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   40,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

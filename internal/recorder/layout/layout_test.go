@@ -60,9 +60,9 @@ func TestTilesFitTheCanvasAndNeverOverlap(t *testing.T) {
 
 func TestWhoIsShownAndInWhichLayer(t *testing.T) {
 	d, roster, start := Director{Canvas: hd}, meeting(7), time.Now()
-	expect := func(what, layout string, loudest uint32, ms time.Duration, want string) {
+	expect := func(what, layout string, loudest uint32, ms int, want string) {
 		t.Helper()
-		if got := d.Direct(layout, roster, loudest, start.Add(ms*time.Millisecond)).String(); got != want {
+		if got := d.Direct(layout, roster, loudest, start.Add(time.Duration(ms)*time.Millisecond)).String(); got != want {
 			t.Errorf("%s: got %s", what, got)
 		}
 	}

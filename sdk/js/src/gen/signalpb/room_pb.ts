@@ -15,7 +15,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file signalpb/room.proto.
  */
 export const file_signalpb_room: GenFile = /*@__PURE__*/
-  fileDesc("ChNzaWduYWxwYi9yb29tLnByb3RvEg5sYW50ZXJuLnNpZ25hbCLsAQoGUm9zdGVyEhAKCHBvc2l0aW9uGAEgASgEEhAKCG1ldGFkYXRhGAIgASgJEjEKDHBhcnRpY2lwYW50cxgDIAMoCzIbLmxhbnRlcm4uc2lnbmFsLlBhcnRpY2lwYW50EiUKBnRyYWNrcxgEIAMoCzIVLmxhbnRlcm4uc2lnbmFsLlRyYWNrEgwKBGxpZmUYBSABKAQSJgoGcG9saWN5GAYgASgLMhYubGFudGVybi5zaWduYWwuUG9saWN5Ei4KCnJlY29yZGluZ3MYoAEgAygLMhkubGFudGVybi5zaWduYWwuUmVjb3JkaW5nItUBCgtQYXJ0aWNpcGFudBIKCgJpZBgBIAEoDRIQCghpZGVudGl0eRgCIAEoCRIMCgRuYW1lGAMgASgJEj8KCmF0dHJpYnV0ZXMYBCADKAsyKy5sYW50ZXJuLnNpZ25hbC5QYXJ0aWNpcGFudC5BdHRyaWJ1dGVzRW50cnkSJgoGZ3JhbnRzGAUgASgLMhYubGFudGVybi5zaWduYWwuR3JhbnRzGjEKD0F0dHJpYnV0ZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBIqACCgZHcmFudHMSDwoHcHVibGlzaBgBIAEoCBIRCglzdWJzY3JpYmUYAiABKAgSEAoIbW9kZXJhdGUYAyABKAgSEQoJZnVsbF9mZWVkGAQgASgIEhQKB21lc3NhZ2UYBSABKAhIAIgBARIXCgptaWNyb3Bob25lGAYgASgISAGIAQESEwoGY2FtZXJhGAcgASgISAKIAQESEwoGc2NyZWVuGAggASgISAOIAQESDgoGaGlkZGVuGAkgASgIEgwKBHdhaXQYCiABKAgSEAoHbW92ZV90bxi0ASADKAkSEwoLc2lnbmVkX2tleXMYRiADKAlCCgoIX21lc3NhZ2VCDQoLX21pY3JvcGhvbmVCCQoHX2NhbWVyYUIJCgdfc2NyZWVuIroCCgxHcmFudHNDaGFuZ2USEwoLcGFydGljaXBhbnQYASABKA0SFAoHcHVibGlzaBgCIAEoCEgAiAEBEhYKCXN1YnNjcmliZRgDIAEoCEgBiAEBEhUKCG1vZGVyYXRlGAQgASgISAKIAQESFAoHbWVzc2FnZRgFIAEoCEgDiAEBEhcKCm1pY3JvcGhvbmUYBiABKAhIBIgBARITCgZjYW1lcmEYByABKAhIBYgBARITCgZzY3JlZW4YCCABKAhIBogBARIUCgZoaWRkZW4YtAEgASgISAeIAQFCCgoIX3B1Ymxpc2hCDAoKX3N1YnNjcmliZUILCglfbW9kZXJhdGVCCgoIX21lc3NhZ2VCDQoLX21pY3JvcGhvbmVCCQoHX2NhbWVyYUIJCgdfc2NyZWVuQgkKB19oaWRkZW4iYgoHR3JhbnRlZBITCgtwYXJ0aWNpcGFudBgBIAEoDRImCgZncmFudHMYAiABKAsyFi5sYW50ZXJuLnNpZ25hbC5HcmFudHMSGgoRdW5saXN0ZWRfaWRlbnRpdHkY5gEgASgJIp4CCgZQb2xpY3kSEwoGbG9ja2VkGAEgASgISACIAQESHQoQbWF4X3BhcnRpY2lwYW50cxgCIAEoDUgBiAEBEhkKDHdhaXRpbmdfcm9vbRgDIAEoCEgCiAEBEhoKDWVtcHR5X3RpbWVvdXQYBCABKA1IA4gBARIdCg9hcnJpdmFsX3RpbWVvdXQYoAEgASgNSASIAQESHgoQbWVzc2FnZV93ZWJob29rcxi0ASABKAhIBYgBAUIJCgdfbG9ja2VkQhMKEV9tYXhfcGFydGljaXBhbnRzQg8KDV93YWl0aW5nX3Jvb21CEAoOX2VtcHR5X3RpbWVvdXRCEgoQX2Fycml2YWxfdGltZW91dEITChFfbWVzc2FnZV93ZWJob29rcyK8AQoFR3Vlc3QSEAoIaWRlbnRpdHkYASABKAkSDAoEbmFtZRgCIAEoCRIqCgVzdGF0ZRgDIAEoDjIbLmxhbnRlcm4uc2lnbmFsLkd1ZXN0LlN0YXRlImcKBVN0YXRlEhUKEVNUQVRFX1VOU1BFQ0lGSUVEEAASEQoNU1RBVEVfV0FJVElORxABEhIKDlNUQVRFX0FETUlUVEVEEAISEAoMU1RBVEVfREVOSUVEEAMSDgoKU1RBVEVfTEVGVBAEIicKBUFkbWl0EhAKCGlkZW50aXR5GAEgASgJEgwKBGRlbnkYAiABKAgiVwoJUmVjb3JkaW5nEgoKAmlkGAEgASgJEg0KBXN0YXRlGAIgASgJEg4KBmZvcm1hdBgDIAEoCRIPCgdwcm9ibGVtGAQgASgJEg4KBmxheW91dBgFIAEoCSJUCg5TdGFydFJlY29yZGluZxIOCgZmb3JtYXQYASABKAkSDgoGaGVpZ2h0GAIgASgNEhIKCnNlYWxlZF91cmwYAyABKAwSDgoGbGF5b3V0GAQgASgJIi0KD1JlY29yZGluZ0xheW91dBIKCgJpZBgBIAEoCRIOCgZsYXlvdXQYAiABKAkiGwoNU3RvcFJlY29yZGluZxIKCgJpZBgBIAEoCSJoCgtDb25uZWN0aW9ucxIvCgtjb25uZWN0aW9ucxgBIAMoCzIaLmxhbnRlcm4uc2lnbmFsLkNvbm5lY3Rpb24SKAoHc3VtbWFyeRgCIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlN1bW1hcnkihQIKCkNvbm5lY3Rpb24SEwoLcGFydGljaXBhbnQYASABKA0SDwoHcXVhbGl0eRgCIAEoCRISCgpzaWduYWxsaW5nGAMgASgIEg8KB2FkZHJlc3MYBCABKAkSFQoNcm91bmRfdHJpcF9tcxgFIAEoDRITCgt1cGxpbmtfbG9zcxgGIAEoAhIVCg1kb3dubGlua19sb3NzGAcgASgCEhYKDnVwbGlua19iaXRyYXRlGAggASgNEhgKEGRvd25saW5rX2JpdHJhdGUYCSABKA0SGQoRZG93bmxpbmtfZXN0aW1hdGUYCiABKA0SDgoGcGF1c2VkGAsgAygNEgwKBHBhdGgYDCABKAki1wIKBVRyYWNrEgoKAmlkGAEgASgNEhMKC3BhcnRpY2lwYW50GAIgASgNEiYKBnNvdXJjZRgDIAEoDjIWLmxhbnRlcm4uc2lnbmFsLlNvdXJjZRIkCgVjb2RlYxgEIAEoDjIVLmxhbnRlcm4uc2lnbmFsLkNvZGVjEgsKA21pZBgFIAEoCRIlCgZsYXllcnMYBiADKAsyFS5sYW50ZXJuLnNpZ25hbC5MYXllchINCgVtdXRlZBgHIAEoCBI5CgphdHRyaWJ1dGVzGAggAygLMiUubGFudGVybi5zaWduYWwuVHJhY2suQXR0cmlidXRlc0VudHJ5Ei4KCmVuY3J5cHRpb24YCSABKA4yGi5sYW50ZXJuLnNpZ25hbC5FbmNyeXB0aW9uGjEKD0F0dHJpYnV0ZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBImQKBUxheWVyEgsKA3JpZBgBIAEoCRINCgV3aWR0aBgCIAEoDRIOCgZoZWlnaHQYAyABKA0SDwoHYml0cmF0ZRgEIAEoDRIMCgRzc3JjGAUgASgNEhAKCHJ0eF9zc3JjGAYgASgNIoIGCglUcmFuc3BvcnQSEwoLZmluZ2VycHJpbnQYASABKAwSEwoLdmlkZW9fc2xvdHMYAiABKA0SEwoLYXVkaW9fc2xvdHMYDiABKA0SGQoRb3B1c19wYXlsb2FkX3R5cGUYAyABKA0SGAoQdnA4X3BheWxvYWRfdHlwZRgEIAEoDRIcChR2cDhfcnR4X3BheWxvYWRfdHlwZRgFIAEoDRIZChFoMjY0X3BheWxvYWRfdHlwZRgGIAEoDRIdChVoMjY0X3J0eF9wYXlsb2FkX3R5cGUYByABKA0SGAoQcmVkX3BheWxvYWRfdHlwZRgNIAEoDRIVCg1taWRfZXh0ZW5zaW9uGAggASgNEhUKDXJpZF9leHRlbnNpb24YCSABKA0SHgoWcmVwYWlyZWRfcmlkX2V4dGVuc2lvbhgKIAEoDRIdChVhdWRpb19sZXZlbF9leHRlbnNpb24YCyABKA0SJAocdHJhbnNwb3J0X3NlcXVlbmNlX2V4dGVuc2lvbhgMIAEoDRIdChVvcmllbnRhdGlvbl9leHRlbnNpb24YECABKA0SFgoOZnJhbWVfdHJhaWxlcnMYESABKAgSEgoKdHJhY2tfdGFncxgSIAEoCBIuCgplbmNyeXB0aW9uGBMgASgOMhoubGFudGVybi5zaWduYWwuRW5jcnlwdGlvbhIVCg1yZXN1bWVzX21lZGlhGDIgASgIEhgKD3JlcG9ydHNfZnJlZXplcxiaAyABKAgSEwoLdW5zaWduYWxsZWQYHiABKAgSFAoMZHRsc19wYXNzaXZlGB8gASgIEhkKDHRhbGtlcl9zbG90cxggIAEoDUgAiAEBEiIKBHZpZXcYISABKAsyFC5sYW50ZXJuLnNpZ25hbC5WaWV3Eg8KB3JlbGF5ZWQYKCABKAgSFQoMZ2F0ZXdheV9kdGxzGKoBIAEoCBIVCgxyZWNlaXZlc19mb3IYqwEgASgNEhYKDWZvbGxvd3NfbW92ZXMYtAEgASgIQg8KDV90YWxrZXJfc2xvdHMiGAoEVmlldxIQCghpZGVudGl0eRgBIAEoCSK3BwoGQ2hhbmdlEigKB3B1Ymxpc2gYASABKAsyFS5sYW50ZXJuLnNpZ25hbC5UcmFja0gAEi4KCXVucHVibGlzaBgCIAEoCzIZLmxhbnRlcm4uc2lnbmFsLlVucHVibGlzaEgAEiQKBG11dGUYAyABKAsyFC5sYW50ZXJuLnNpZ25hbC5NdXRlSAASMQoJc3Vic2NyaWJlGAQgASgLMhwubGFudGVybi5zaWduYWwuU3Vic2NyaXB0aW9uSAASJgoFbGVhdmUYBSABKAsyFS5sYW50ZXJuLnNpZ25hbC5MZWF2ZUgAEi4KCXJlY29ubmVjdBgGIAEoCzIZLmxhbnRlcm4uc2lnbmFsLlRyYW5zcG9ydEgAEjAKCmF0dHJpYnV0ZXMYByABKAsyGi5sYW50ZXJuLnNpZ25hbC5BdHRyaWJ1dGVzSAASLAoIbWV0YWRhdGEYCCABKAsyGC5sYW50ZXJuLnNpZ25hbC5NZXRhZGF0YUgAEi0KB21lc3NhZ2UYCSABKAsyGi5sYW50ZXJuLnNpZ25hbC5BcHBNZXNzYWdlSAASIgoDZW5kGAogASgLMhMubGFudGVybi5zaWduYWwuRW5kSAASKgoHcmVhZG1pdBgLIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlYWRtaXRIABIuCgZncmFudHMYDCABKAsyHC5sYW50ZXJuLnNpZ25hbC5HcmFudHNDaGFuZ2VIABIoCgZwb2xpY3kYDSABKAsyFi5sYW50ZXJuLnNpZ25hbC5Qb2xpY3lIABImCgVhZG1pdBgOIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkFkbWl0SAASOgoPc3RhcnRfcmVjb3JkaW5nGKABIAEoCzIeLmxhbnRlcm4uc2lnbmFsLlN0YXJ0UmVjb3JkaW5nSAASOAoOc3RvcF9yZWNvcmRpbmcYoQEgASgLMh0ubGFudGVybi5zaWduYWwuU3RvcFJlY29yZGluZ0gAEjwKEHJlY29yZGluZ19sYXlvdXQYogEgASgLMh8ubGFudGVybi5zaWduYWwuUmVjb3JkaW5nTGF5b3V0SAASLAoGZXh0ZW5kGKoBIAEoCzIZLmxhbnRlcm4uc2lnbmFsLlRyYW5zcG9ydEgAEjAKCmdyb3dfc2xvdHMYmgMgASgLMhkubGFudGVybi5zaWduYWwuR3Jvd1Nsb3RzSAASJQoEbW92ZRi0ASABKAsyFC5sYW50ZXJuLnNpZ25hbC5Nb3ZlSABCBgoEa2luZCL8BwoFRXZlbnQSEAoIcG9zaXRpb24YASABKAQSDQoFYWN0b3IYAiABKA0SDwoHY291bnRlchgDIAEoBBItCgZqb2luZWQYBCABKAsyGy5sYW50ZXJuLnNpZ25hbC5QYXJ0aWNpcGFudEgAEiUKBGxlZnQYBSABKAsyFS5sYW50ZXJuLnNpZ25hbC5MZWF2ZUgAEioKCXB1Ymxpc2hlZBgGIAEoCzIVLmxhbnRlcm4uc2lnbmFsLlRyYWNrSAASMAoLdW5wdWJsaXNoZWQYByABKAsyGS5sYW50ZXJuLnNpZ25hbC5VbnB1Ymxpc2hIABIlCgVtdXRlZBgIIAEoCzIULmxhbnRlcm4uc2lnbmFsLk11dGVIABIwCgphdHRyaWJ1dGVzGAkgASgLMhoubGFudGVybi5zaWduYWwuQXR0cmlidXRlc0gAEiwKCG1ldGFkYXRhGAogASgLMhgubGFudGVybi5zaWduYWwuTWV0YWRhdGFIABItCgdtZXNzYWdlGAsgASgLMhoubGFudGVybi5zaWduYWwuQXBwTWVzc2FnZUgAEiQKBWVuZGVkGAwgASgLMhMubGFudGVybi5zaWduYWwuRW5kSAASJgoFbW92ZWQYDSABKAsyFS5sYW50ZXJuLnNpZ25hbC5Nb3ZlZEgAEioKB2dyYW50ZWQYEyABKAsyFy5sYW50ZXJuLnNpZ25hbC5HcmFudGVkSAASKAoGcG9saWN5GBQgASgLMhYubGFudGVybi5zaWduYWwuUG9saWN5SAASLwoJcmVjb3JkaW5nGKABIAEoCzIZLmxhbnRlcm4uc2lnbmFsLlJlY29yZGluZ0gAEjIKCnN1YnNjcmliZWQYDiABKAsyHC5sYW50ZXJuLnNpZ25hbC5TdWJzY3JpcHRpb25IABIyCgtyZWNvbm5lY3RlZBgPIAEoCzIbLmxhbnRlcm4uc2lnbmFsLlJlY29ubmVjdGVkSAASKQoIcmVqZWN0ZWQYECABKAsyFS5sYW50ZXJuLnNpZ25hbC5FcnJvckgAEi0KCnJlYWRtaXR0ZWQYESABKAsyFy5sYW50ZXJuLnNpZ25hbC5SZWFkbWl0SAASKAoGYmFycmVkGBIgASgLMhYubGFudGVybi5zaWduYWwuQmFycmVkSAASJgoFZ3Vlc3QYFSABKAsyFS5sYW50ZXJuLnNpZ25hbC5HdWVzdEgAEjIKC3Nsb3RzX2dyb3duGJoDIAEoCzIaLmxhbnRlcm4uc2lnbmFsLkFkZGVkU2xvdHNIABIyCgttb3ZlX3Jlc3VsdBi0ASABKAsyGi5sYW50ZXJuLnNpZ25hbC5Nb3ZlUmVzdWx0SABCBgoEa2luZCI5CgRNb3ZlEgoKAnRvGAEgASgJEhIKCmlkZW50aXRpZXMYAiADKAkSEQoJZXZlcnlib2R5GAMgASgIIkcKCk1vdmVSZXN1bHQSCgoCdG8YASABKAkSDQoFbW92ZWQYAiABKA0SDgoGc3RheWVkGAMgASgNEg4KBmFic2VudBgEIAEoDSIaCglVbnB1Ymxpc2gSDQoFdHJhY2sYASABKA0iJAoETXV0ZRINCgV0cmFjaxgBIAEoDRINCgVtdXRlZBgCIAEoCCI6CgxTdWJzY3JpcHRpb24SDAoEc2xvdBgBIAEoDRINCgV0cmFjaxgCIAEoDRINCgVsYXllchgDIAEoDSI1CglHcm93U2xvdHMSEwoLdmlkZW9fc2xvdHMYASABKA0SEwoLYXVkaW9fc2xvdHMYAiABKA0iNQoKQWRkZWRTbG90cxInCgVraW5kcxgBIAMoDjIYLmxhbnRlcm4uc2lnbmFsLlNsb3RLaW5kIv4BCgVMZWF2ZRITCgtwYXJ0aWNpcGFudBgBIAEoDRIsCgZyZWFzb24YAiABKA4yHC5sYW50ZXJuLnNpZ25hbC5MZWF2ZS5SZWFzb24SEAoIaWRlbnRpdHkYAyABKAkSDgoGaGlkZGVuGAQgASgIEgsKAnRvGLQBIAEoCSKCAQoGUmVhc29uEhYKElJFQVNPTl9VTlNQRUNJRklFRBAAEg8KC1JFQVNPTl9MRUZUEAESEgoOUkVBU09OX1JFTU9WRUQQAhITCg9SRUFTT05fUkVQTEFDRUQQAxIUChBSRUFTT05fVElNRURfT1VUEAQSEAoMUkVBU09OX01PVkVEEAUiiAEKCkF0dHJpYnV0ZXMSEwoLcGFydGljaXBhbnQYASABKA0SNgoGdmFsdWVzGAIgAygLMiYubGFudGVybi5zaWduYWwuQXR0cmlidXRlcy5WYWx1ZXNFbnRyeRotCgtWYWx1ZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBIhkKCE1ldGFkYXRhEg0KBXZhbHVlGAEgASgJIocBCgpBcHBNZXNzYWdlEg0KBXRvcGljGAEgASgJEgwKBGRhdGEYAiABKAwSCgoCdG8YAyABKA0SFgoNdG9faWRlbnRpdGllcxjYBCADKAkSEAoHYWxzb190bxjZBCADKA0SEQoIc2VxdWVuY2UY2gQgASgNEhMKCnNwZWFrc19mb3IY2wQgASgJIpMBCgNFbmQSKgoGcmVhc29uGAEgASgOMhoubGFudGVybi5zaWduYWwuRW5kLlJlYXNvbiJgCgZSZWFzb24SFgoSUkVBU09OX1VOU1BFQ0lGSUVEEAASFAoQUkVBU09OX1JFUVVFU1RFRBABEhAKDFJFQVNPTl9FTVBUWRACEhYKElJFQVNPTl9TVE9SRV9SRVNFVBADIhoKBkJhcnJlZBIQCghpZGVudGl0eRgBIAEoCSIbCgdSZWFkbWl0EhAKCGlkZW50aXR5GAEgASgJIh8KC1JlY29ubmVjdGVkEhAKCGV4dGVuZGVkGAEgASgIIjcKBU1vdmVkEg0KBWVwb2NoGAEgASgEEg4KBndvcmtlchgCIAEoCRIPCgdzdGFydGVkGAMgASgIIokDCgVFcnJvchIoCgRjb2RlGAEgASgOMhoubGFudGVybi5zaWduYWwuRXJyb3IuQ29kZRIPCgdtZXNzYWdlGAIgASgJEhYKDnJldHJ5X2FmdGVyX21zGAMgASgNEgwKBGxvc3QYDCABKAgSDQoFZW5kZWQYDSABKAgSEAoIcmVwbGFjZWQYDiABKAgSEgoJdW5kZWNpZGVkGOYBIAEoCCLpAQoEQ29kZRIUChBDT0RFX1VOU1BFQ0lGSUVEEAASEAoMQ09ERV9JTlZBTElEEAESGAoUQ09ERV9VTkFVVEhFTlRJQ0FURUQQAhISCg5DT0RFX0ZPUkJJRERFThADEhIKDkNPREVfTk9UX0ZPVU5EEAQSDgoKQ09ERV9MSU1JVBAFEhQKEENPREVfVU5BVkFJTEFCTEUQBhINCglDT0RFX0ZVTEwQBxINCglDT0RFX0dPTkUQCBIPCgtDT0RFX1JFU1VNRRAJEg8KC0NPREVfUkVKT0lOEAoSEQoNQ09ERV9DT05GTElDVBAUKnYKBlNvdXJjZRIWChJTT1VSQ0VfVU5TUEVDSUZJRUQQABIVChFTT1VSQ0VfTUlDUk9QSE9ORRABEhEKDVNPVVJDRV9DQU1FUkEQAhIRCg1TT1VSQ0VfU0NSRUVOEAMSFwoTU09VUkNFX1NDUkVFTl9BVURJTxAEKk0KBUNvZGVjEhUKEUNPREVDX1VOU1BFQ0lGSUVEEAASDgoKQ09ERUNfT1BVUxABEg0KCUNPREVDX1ZQOBACEg4KCkNPREVDX0gyNjQQAypQCgpFbmNyeXB0aW9uEhMKD0VOQ1JZUFRJT05fTk9ORRAAEhUKEUVOQ1JZUFRJT05fU0ZSQU1FEAESFgoSRU5DUllQVElPTl9MSVZFS0lUEAIqTwoIU2xvdEtpbmQSGQoVU0xPVF9LSU5EX1VOU1BFQ0lGSUVEEAASEwoPU0xPVF9LSU5EX1ZJREVPEAESEwoPU0xPVF9LSU5EX0FVRElPEAJCL1otZ2l0aHViLmNvbS9sYW50ZXJud29yay9sYW50ZXJuL3Byb3RvL3NpZ25hbHBiYgZwcm90bzM", [file_signalpb_summary]);
+  fileDesc("ChNzaWduYWxwYi9yb29tLnByb3RvEg5sYW50ZXJuLnNpZ25hbCLsAQoGUm9zdGVyEhAKCHBvc2l0aW9uGAEgASgEEhAKCG1ldGFkYXRhGAIgASgJEjEKDHBhcnRpY2lwYW50cxgDIAMoCzIbLmxhbnRlcm4uc2lnbmFsLlBhcnRpY2lwYW50EiUKBnRyYWNrcxgEIAMoCzIVLmxhbnRlcm4uc2lnbmFsLlRyYWNrEgwKBGxpZmUYBSABKAQSJgoGcG9saWN5GAYgASgLMhYubGFudGVybi5zaWduYWwuUG9saWN5Ei4KCnJlY29yZGluZ3MYoAEgAygLMhkubGFudGVybi5zaWduYWwuUmVjb3JkaW5nItUBCgtQYXJ0aWNpcGFudBIKCgJpZBgBIAEoDRIQCghpZGVudGl0eRgCIAEoCRIMCgRuYW1lGAMgASgJEj8KCmF0dHJpYnV0ZXMYBCADKAsyKy5sYW50ZXJuLnNpZ25hbC5QYXJ0aWNpcGFudC5BdHRyaWJ1dGVzRW50cnkSJgoGZ3JhbnRzGAUgASgLMhYubGFudGVybi5zaWduYWwuR3JhbnRzGjEKD0F0dHJpYnV0ZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBIqACCgZHcmFudHMSDwoHcHVibGlzaBgBIAEoCBIRCglzdWJzY3JpYmUYAiABKAgSEAoIbW9kZXJhdGUYAyABKAgSEQoJZnVsbF9mZWVkGAQgASgIEhQKB21lc3NhZ2UYBSABKAhIAIgBARIXCgptaWNyb3Bob25lGAYgASgISAGIAQESEwoGY2FtZXJhGAcgASgISAKIAQESEwoGc2NyZWVuGAggASgISAOIAQESDgoGaGlkZGVuGAkgASgIEgwKBHdhaXQYCiABKAgSEAoHbW92ZV90bxi0ASADKAkSEwoLc2lnbmVkX2tleXMYRiADKAlCCgoIX21lc3NhZ2VCDQoLX21pY3JvcGhvbmVCCQoHX2NhbWVyYUIJCgdfc2NyZWVuIroCCgxHcmFudHNDaGFuZ2USEwoLcGFydGljaXBhbnQYASABKA0SFAoHcHVibGlzaBgCIAEoCEgAiAEBEhYKCXN1YnNjcmliZRgDIAEoCEgBiAEBEhUKCG1vZGVyYXRlGAQgASgISAKIAQESFAoHbWVzc2FnZRgFIAEoCEgDiAEBEhcKCm1pY3JvcGhvbmUYBiABKAhIBIgBARITCgZjYW1lcmEYByABKAhIBYgBARITCgZzY3JlZW4YCCABKAhIBogBARIUCgZoaWRkZW4YtAEgASgISAeIAQFCCgoIX3B1Ymxpc2hCDAoKX3N1YnNjcmliZUILCglfbW9kZXJhdGVCCgoIX21lc3NhZ2VCDQoLX21pY3JvcGhvbmVCCQoHX2NhbWVyYUIJCgdfc2NyZWVuQgkKB19oaWRkZW4iYgoHR3JhbnRlZBITCgtwYXJ0aWNpcGFudBgBIAEoDRImCgZncmFudHMYAiABKAsyFi5sYW50ZXJuLnNpZ25hbC5HcmFudHMSGgoRdW5saXN0ZWRfaWRlbnRpdHkY5gEgASgJIp4CCgZQb2xpY3kSEwoGbG9ja2VkGAEgASgISACIAQESHQoQbWF4X3BhcnRpY2lwYW50cxgCIAEoDUgBiAEBEhkKDHdhaXRpbmdfcm9vbRgDIAEoCEgCiAEBEhoKDWVtcHR5X3RpbWVvdXQYBCABKA1IA4gBARIdCg9hcnJpdmFsX3RpbWVvdXQYoAEgASgNSASIAQESHgoQbWVzc2FnZV93ZWJob29rcxi0ASABKAhIBYgBAUIJCgdfbG9ja2VkQhMKEV9tYXhfcGFydGljaXBhbnRzQg8KDV93YWl0aW5nX3Jvb21CEAoOX2VtcHR5X3RpbWVvdXRCEgoQX2Fycml2YWxfdGltZW91dEITChFfbWVzc2FnZV93ZWJob29rcyK8AQoFR3Vlc3QSEAoIaWRlbnRpdHkYASABKAkSDAoEbmFtZRgCIAEoCRIqCgVzdGF0ZRgDIAEoDjIbLmxhbnRlcm4uc2lnbmFsLkd1ZXN0LlN0YXRlImcKBVN0YXRlEhUKEVNUQVRFX1VOU1BFQ0lGSUVEEAASEQoNU1RBVEVfV0FJVElORxABEhIKDlNUQVRFX0FETUlUVEVEEAISEAoMU1RBVEVfREVOSUVEEAMSDgoKU1RBVEVfTEVGVBAEIicKBUFkbWl0EhAKCGlkZW50aXR5GAEgASgJEgwKBGRlbnkYAiABKAgiVwoJUmVjb3JkaW5nEgoKAmlkGAEgASgJEg0KBXN0YXRlGAIgASgJEg4KBmZvcm1hdBgDIAEoCRIPCgdwcm9ibGVtGAQgASgJEg4KBmxheW91dBgFIAEoCSJUCg5TdGFydFJlY29yZGluZxIOCgZmb3JtYXQYASABKAkSDgoGaGVpZ2h0GAIgASgNEhIKCnNlYWxlZF91cmwYAyABKAwSDgoGbGF5b3V0GAQgASgJIi0KD1JlY29yZGluZ0xheW91dBIKCgJpZBgBIAEoCRIOCgZsYXlvdXQYAiABKAkiGwoNU3RvcFJlY29yZGluZxIKCgJpZBgBIAEoCSJoCgtDb25uZWN0aW9ucxIvCgtjb25uZWN0aW9ucxgBIAMoCzIaLmxhbnRlcm4uc2lnbmFsLkNvbm5lY3Rpb24SKAoHc3VtbWFyeRgCIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlN1bW1hcnkihQIKCkNvbm5lY3Rpb24SEwoLcGFydGljaXBhbnQYASABKA0SDwoHcXVhbGl0eRgCIAEoCRISCgpzaWduYWxsaW5nGAMgASgIEg8KB2FkZHJlc3MYBCABKAkSFQoNcm91bmRfdHJpcF9tcxgFIAEoDRITCgt1cGxpbmtfbG9zcxgGIAEoAhIVCg1kb3dubGlua19sb3NzGAcgASgCEhYKDnVwbGlua19iaXRyYXRlGAggASgNEhgKEGRvd25saW5rX2JpdHJhdGUYCSABKA0SGQoRZG93bmxpbmtfZXN0aW1hdGUYCiABKA0SDgoGcGF1c2VkGAsgAygNEgwKBHBhdGgYDCABKAkiggMKBVRyYWNrEgoKAmlkGAEgASgNEhMKC3BhcnRpY2lwYW50GAIgASgNEiYKBnNvdXJjZRgDIAEoDjIWLmxhbnRlcm4uc2lnbmFsLlNvdXJjZRIkCgVjb2RlYxgEIAEoDjIVLmxhbnRlcm4uc2lnbmFsLkNvZGVjEgsKA21pZBgFIAEoCRIlCgZsYXllcnMYBiADKAsyFS5sYW50ZXJuLnNpZ25hbC5MYXllchINCgVtdXRlZBgHIAEoCBI5CgphdHRyaWJ1dGVzGAggAygLMiUubGFudGVybi5zaWduYWwuVHJhY2suQXR0cmlidXRlc0VudHJ5Ei4KCmVuY3J5cHRpb24YCSABKA4yGi5sYW50ZXJuLnNpZ25hbC5FbmNyeXB0aW9uEikKB3ZpZXdlcnMY2AQgASgLMhcubGFudGVybi5zaWduYWwuVmlld2VycxoxCg9BdHRyaWJ1dGVzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgJOgI4ASIdCgdWaWV3ZXJzEhIKCmlkZW50aXRpZXMYASADKAkiQwoIUmVzdHJpY3QSDQoFdHJhY2sYASABKA0SKAoHdmlld2VycxgCIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlZpZXdlcnMiZAoFTGF5ZXISCwoDcmlkGAEgASgJEg0KBXdpZHRoGAIgASgNEg4KBmhlaWdodBgDIAEoDRIPCgdiaXRyYXRlGAQgASgNEgwKBHNzcmMYBSABKA0SEAoIcnR4X3NzcmMYBiABKA0iggYKCVRyYW5zcG9ydBITCgtmaW5nZXJwcmludBgBIAEoDBITCgt2aWRlb19zbG90cxgCIAEoDRITCgthdWRpb19zbG90cxgOIAEoDRIZChFvcHVzX3BheWxvYWRfdHlwZRgDIAEoDRIYChB2cDhfcGF5bG9hZF90eXBlGAQgASgNEhwKFHZwOF9ydHhfcGF5bG9hZF90eXBlGAUgASgNEhkKEWgyNjRfcGF5bG9hZF90eXBlGAYgASgNEh0KFWgyNjRfcnR4X3BheWxvYWRfdHlwZRgHIAEoDRIYChByZWRfcGF5bG9hZF90eXBlGA0gASgNEhUKDW1pZF9leHRlbnNpb24YCCABKA0SFQoNcmlkX2V4dGVuc2lvbhgJIAEoDRIeChZyZXBhaXJlZF9yaWRfZXh0ZW5zaW9uGAogASgNEh0KFWF1ZGlvX2xldmVsX2V4dGVuc2lvbhgLIAEoDRIkChx0cmFuc3BvcnRfc2VxdWVuY2VfZXh0ZW5zaW9uGAwgASgNEh0KFW9yaWVudGF0aW9uX2V4dGVuc2lvbhgQIAEoDRIWCg5mcmFtZV90cmFpbGVycxgRIAEoCBISCgp0cmFja190YWdzGBIgASgIEi4KCmVuY3J5cHRpb24YEyABKA4yGi5sYW50ZXJuLnNpZ25hbC5FbmNyeXB0aW9uEhUKDXJlc3VtZXNfbWVkaWEYMiABKAgSGAoPcmVwb3J0c19mcmVlemVzGJoDIAEoCBITCgt1bnNpZ25hbGxlZBgeIAEoCBIUCgxkdGxzX3Bhc3NpdmUYHyABKAgSGQoMdGFsa2VyX3Nsb3RzGCAgASgNSACIAQESIgoEdmlldxghIAEoCzIULmxhbnRlcm4uc2lnbmFsLlZpZXcSDwoHcmVsYXllZBgoIAEoCBIVCgxnYXRld2F5X2R0bHMYqgEgASgIEhUKDHJlY2VpdmVzX2ZvchirASABKA0SFgoNZm9sbG93c19tb3Zlcxi0ASABKAhCDwoNX3RhbGtlcl9zbG90cyIYCgRWaWV3EhAKCGlkZW50aXR5GAEgASgJIuYHCgZDaGFuZ2USKAoHcHVibGlzaBgBIAEoCzIVLmxhbnRlcm4uc2lnbmFsLlRyYWNrSAASLgoJdW5wdWJsaXNoGAIgASgLMhkubGFudGVybi5zaWduYWwuVW5wdWJsaXNoSAASJAoEbXV0ZRgDIAEoCzIULmxhbnRlcm4uc2lnbmFsLk11dGVIABIxCglzdWJzY3JpYmUYBCABKAsyHC5sYW50ZXJuLnNpZ25hbC5TdWJzY3JpcHRpb25IABImCgVsZWF2ZRgFIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkxlYXZlSAASLgoJcmVjb25uZWN0GAYgASgLMhkubGFudGVybi5zaWduYWwuVHJhbnNwb3J0SAASMAoKYXR0cmlidXRlcxgHIAEoCzIaLmxhbnRlcm4uc2lnbmFsLkF0dHJpYnV0ZXNIABIsCghtZXRhZGF0YRgIIAEoCzIYLmxhbnRlcm4uc2lnbmFsLk1ldGFkYXRhSAASLQoHbWVzc2FnZRgJIAEoCzIaLmxhbnRlcm4uc2lnbmFsLkFwcE1lc3NhZ2VIABIiCgNlbmQYCiABKAsyEy5sYW50ZXJuLnNpZ25hbC5FbmRIABIqCgdyZWFkbWl0GAsgASgLMhcubGFudGVybi5zaWduYWwuUmVhZG1pdEgAEi4KBmdyYW50cxgMIAEoCzIcLmxhbnRlcm4uc2lnbmFsLkdyYW50c0NoYW5nZUgAEigKBnBvbGljeRgNIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlBvbGljeUgAEiYKBWFkbWl0GA4gASgLMhUubGFudGVybi5zaWduYWwuQWRtaXRIABI6Cg9zdGFydF9yZWNvcmRpbmcYoAEgASgLMh4ubGFudGVybi5zaWduYWwuU3RhcnRSZWNvcmRpbmdIABI4Cg5zdG9wX3JlY29yZGluZxihASABKAsyHS5sYW50ZXJuLnNpZ25hbC5TdG9wUmVjb3JkaW5nSAASPAoQcmVjb3JkaW5nX2xheW91dBiiASABKAsyHy5sYW50ZXJuLnNpZ25hbC5SZWNvcmRpbmdMYXlvdXRIABIsCgZleHRlbmQYqgEgASgLMhkubGFudGVybi5zaWduYWwuVHJhbnNwb3J0SAASMAoKZ3Jvd19zbG90cxiaAyABKAsyGS5sYW50ZXJuLnNpZ25hbC5Hcm93U2xvdHNIABIlCgRtb3ZlGLQBIAEoCzIULmxhbnRlcm4uc2lnbmFsLk1vdmVIABItCghyZXN0cmljdBjYBCABKAsyGC5sYW50ZXJuLnNpZ25hbC5SZXN0cmljdEgAQgYKBGtpbmQirQgKBUV2ZW50EhAKCHBvc2l0aW9uGAEgASgEEg0KBWFjdG9yGAIgASgNEg8KB2NvdW50ZXIYAyABKAQSLQoGam9pbmVkGAQgASgLMhsubGFudGVybi5zaWduYWwuUGFydGljaXBhbnRIABIlCgRsZWZ0GAUgASgLMhUubGFudGVybi5zaWduYWwuTGVhdmVIABIqCglwdWJsaXNoZWQYBiABKAsyFS5sYW50ZXJuLnNpZ25hbC5UcmFja0gAEjAKC3VucHVibGlzaGVkGAcgASgLMhkubGFudGVybi5zaWduYWwuVW5wdWJsaXNoSAASJQoFbXV0ZWQYCCABKAsyFC5sYW50ZXJuLnNpZ25hbC5NdXRlSAASMAoKYXR0cmlidXRlcxgJIAEoCzIaLmxhbnRlcm4uc2lnbmFsLkF0dHJpYnV0ZXNIABIsCghtZXRhZGF0YRgKIAEoCzIYLmxhbnRlcm4uc2lnbmFsLk1ldGFkYXRhSAASLQoHbWVzc2FnZRgLIAEoCzIaLmxhbnRlcm4uc2lnbmFsLkFwcE1lc3NhZ2VIABIkCgVlbmRlZBgMIAEoCzITLmxhbnRlcm4uc2lnbmFsLkVuZEgAEiYKBW1vdmVkGA0gASgLMhUubGFudGVybi5zaWduYWwuTW92ZWRIABIqCgdncmFudGVkGBMgASgLMhcubGFudGVybi5zaWduYWwuR3JhbnRlZEgAEigKBnBvbGljeRgUIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlBvbGljeUgAEi8KCXJlY29yZGluZxigASABKAsyGS5sYW50ZXJuLnNpZ25hbC5SZWNvcmRpbmdIABIvCgpyZXN0cmljdGVkGNgEIAEoCzIYLmxhbnRlcm4uc2lnbmFsLlJlc3RyaWN0SAASMgoKc3Vic2NyaWJlZBgOIAEoCzIcLmxhbnRlcm4uc2lnbmFsLlN1YnNjcmlwdGlvbkgAEjIKC3JlY29ubmVjdGVkGA8gASgLMhsubGFudGVybi5zaWduYWwuUmVjb25uZWN0ZWRIABIpCghyZWplY3RlZBgQIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkVycm9ySAASLQoKcmVhZG1pdHRlZBgRIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlYWRtaXRIABIoCgZiYXJyZWQYEiABKAsyFi5sYW50ZXJuLnNpZ25hbC5CYXJyZWRIABImCgVndWVzdBgVIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkd1ZXN0SAASMgoLc2xvdHNfZ3Jvd24YmgMgASgLMhoubGFudGVybi5zaWduYWwuQWRkZWRTbG90c0gAEjIKC21vdmVfcmVzdWx0GLQBIAEoCzIaLmxhbnRlcm4uc2lnbmFsLk1vdmVSZXN1bHRIAEIGCgRraW5kIjkKBE1vdmUSCgoCdG8YASABKAkSEgoKaWRlbnRpdGllcxgCIAMoCRIRCglldmVyeWJvZHkYAyABKAgiRwoKTW92ZVJlc3VsdBIKCgJ0bxgBIAEoCRINCgVtb3ZlZBgCIAEoDRIOCgZzdGF5ZWQYAyABKA0SDgoGYWJzZW50GAQgASgNIhoKCVVucHVibGlzaBINCgV0cmFjaxgBIAEoDSIkCgRNdXRlEg0KBXRyYWNrGAEgASgNEg0KBW11dGVkGAIgASgIIjoKDFN1YnNjcmlwdGlvbhIMCgRzbG90GAEgASgNEg0KBXRyYWNrGAIgASgNEg0KBWxheWVyGAMgASgNIjUKCUdyb3dTbG90cxITCgt2aWRlb19zbG90cxgBIAEoDRITCgthdWRpb19zbG90cxgCIAEoDSI1CgpBZGRlZFNsb3RzEicKBWtpbmRzGAEgAygOMhgubGFudGVybi5zaWduYWwuU2xvdEtpbmQi/gEKBUxlYXZlEhMKC3BhcnRpY2lwYW50GAEgASgNEiwKBnJlYXNvbhgCIAEoDjIcLmxhbnRlcm4uc2lnbmFsLkxlYXZlLlJlYXNvbhIQCghpZGVudGl0eRgDIAEoCRIOCgZoaWRkZW4YBCABKAgSCwoCdG8YtAEgASgJIoIBCgZSZWFzb24SFgoSUkVBU09OX1VOU1BFQ0lGSUVEEAASDwoLUkVBU09OX0xFRlQQARISCg5SRUFTT05fUkVNT1ZFRBACEhMKD1JFQVNPTl9SRVBMQUNFRBADEhQKEFJFQVNPTl9USU1FRF9PVVQQBBIQCgxSRUFTT05fTU9WRUQQBSKIAQoKQXR0cmlidXRlcxITCgtwYXJ0aWNpcGFudBgBIAEoDRI2CgZ2YWx1ZXMYAiADKAsyJi5sYW50ZXJuLnNpZ25hbC5BdHRyaWJ1dGVzLlZhbHVlc0VudHJ5Gi0KC1ZhbHVlc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEiGQoITWV0YWRhdGESDQoFdmFsdWUYASABKAkihwEKCkFwcE1lc3NhZ2USDQoFdG9waWMYASABKAkSDAoEZGF0YRgCIAEoDBIKCgJ0bxgDIAEoDRIWCg10b19pZGVudGl0aWVzGNgEIAMoCRIQCgdhbHNvX3RvGNkEIAMoDRIRCghzZXF1ZW5jZRjaBCABKA0SEwoKc3BlYWtzX2ZvchjbBCABKAkikwEKA0VuZBIqCgZyZWFzb24YASABKA4yGi5sYW50ZXJuLnNpZ25hbC5FbmQuUmVhc29uImAKBlJlYXNvbhIWChJSRUFTT05fVU5TUEVDSUZJRUQQABIUChBSRUFTT05fUkVRVUVTVEVEEAESEAoMUkVBU09OX0VNUFRZEAISFgoSUkVBU09OX1NUT1JFX1JFU0VUEAMiGgoGQmFycmVkEhAKCGlkZW50aXR5GAEgASgJIhsKB1JlYWRtaXQSEAoIaWRlbnRpdHkYASABKAkiHwoLUmVjb25uZWN0ZWQSEAoIZXh0ZW5kZWQYASABKAgiNwoFTW92ZWQSDQoFZXBvY2gYASABKAQSDgoGd29ya2VyGAIgASgJEg8KB3N0YXJ0ZWQYAyABKAgiiQMKBUVycm9yEigKBGNvZGUYASABKA4yGi5sYW50ZXJuLnNpZ25hbC5FcnJvci5Db2RlEg8KB21lc3NhZ2UYAiABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYAyABKA0SDAoEbG9zdBgMIAEoCBINCgVlbmRlZBgNIAEoCBIQCghyZXBsYWNlZBgOIAEoCBISCgl1bmRlY2lkZWQY5gEgASgIIukBCgRDb2RlEhQKEENPREVfVU5TUEVDSUZJRUQQABIQCgxDT0RFX0lOVkFMSUQQARIYChRDT0RFX1VOQVVUSEVOVElDQVRFRBACEhIKDkNPREVfRk9SQklEREVOEAMSEgoOQ09ERV9OT1RfRk9VTkQQBBIOCgpDT0RFX0xJTUlUEAUSFAoQQ09ERV9VTkFWQUlMQUJMRRAGEg0KCUNPREVfRlVMTBAHEg0KCUNPREVfR09ORRAIEg8KC0NPREVfUkVTVU1FEAkSDwoLQ09ERV9SRUpPSU4QChIRCg1DT0RFX0NPTkZMSUNUEBQqdgoGU291cmNlEhYKElNPVVJDRV9VTlNQRUNJRklFRBAAEhUKEVNPVVJDRV9NSUNST1BIT05FEAESEQoNU09VUkNFX0NBTUVSQRACEhEKDVNPVVJDRV9TQ1JFRU4QAxIXChNTT1VSQ0VfU0NSRUVOX0FVRElPEAQqTQoFQ29kZWMSFQoRQ09ERUNfVU5TUEVDSUZJRUQQABIOCgpDT0RFQ19PUFVTEAESDQoJQ09ERUNfVlA4EAISDgoKQ09ERUNfSDI2NBADKlAKCkVuY3J5cHRpb24SEwoPRU5DUllQVElPTl9OT05FEAASFQoRRU5DUllQVElPTl9TRlJBTUUQARIWChJFTkNSWVBUSU9OX0xJVkVLSVQQAipPCghTbG90S2luZBIZChVTTE9UX0tJTkRfVU5TUEVDSUZJRUQQABITCg9TTE9UX0tJTkRfVklERU8QARITCg9TTE9UX0tJTkRfQVVESU8QAkIvWi1naXRodWIuY29tL2xhbnRlcm53b3JrL2xhbnRlcm4vcHJvdG8vc2lnbmFscGJiBnByb3RvMw", [file_signalpb_summary]);
 
 /**
  * Roster is a room's public state at one log position.
@@ -743,6 +743,13 @@ export type Track = Message<"lantern.signal.Track"> & {
    * @generated from field: lantern.signal.Encryption encryption = 9;
    */
   encryption: Encryption;
+
+  /**
+   * If set, nobody else receives the track but recorders. It needs room version 6.
+   *
+   * @generated from field: lantern.signal.Viewers viewers = 600;
+   */
+  viewers?: Viewers | undefined;
 };
 
 /**
@@ -751,6 +758,49 @@ export type Track = Message<"lantern.signal.Track"> & {
  */
 export const TrackSchema: GenMessage<Track> = /*@__PURE__*/
   messageDesc(file_signalpb_room, 14);
+
+/**
+ * @generated from message lantern.signal.Viewers
+ */
+export type Viewers = Message<"lantern.signal.Viewers"> & {
+  /**
+   * The worker sorts them.
+   *
+   * @generated from field: repeated string identities = 1;
+   */
+  identities: string[];
+};
+
+/**
+ * Describes the message lantern.signal.Viewers.
+ * Use `create(ViewersSchema)` to create a new message.
+ */
+export const ViewersSchema: GenMessage<Viewers> = /*@__PURE__*/
+  messageDesc(file_signalpb_room, 15);
+
+/**
+ * Restrict replaces the viewers of one of the actor's tracks. Further events clear the slots of those who may no longer receive it.
+ *
+ * @generated from message lantern.signal.Restrict
+ */
+export type Restrict = Message<"lantern.signal.Restrict"> & {
+  /**
+   * @generated from field: uint32 track = 1;
+   */
+  track: number;
+
+  /**
+   * @generated from field: lantern.signal.Viewers viewers = 2;
+   */
+  viewers?: Viewers | undefined;
+};
+
+/**
+ * Describes the message lantern.signal.Restrict.
+ * Use `create(RestrictSchema)` to create a new message.
+ */
+export const RestrictSchema: GenMessage<Restrict> = /*@__PURE__*/
+  messageDesc(file_signalpb_room, 16);
 
 /**
  * @generated from message lantern.signal.Layer
@@ -798,7 +848,7 @@ export type Layer = Message<"lantern.signal.Layer"> & {
  * Use `create(LayerSchema)` to create a new message.
  */
 export const LayerSchema: GenMessage<Layer> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 15);
+  messageDesc(file_signalpb_room, 17);
 
 /**
  * Transport describes a client's end of its one bundled media connection. The
@@ -998,7 +1048,7 @@ export type Transport = Message<"lantern.signal.Transport"> & {
  * Use `create(TransportSchema)` to create a new message.
  */
 export const TransportSchema: GenMessage<Transport> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 16);
+  messageDesc(file_signalpb_room, 18);
 
 /**
  * View is what a client that makes no subscriptions of its own is shown.
@@ -1020,7 +1070,7 @@ export type View = Message<"lantern.signal.View"> & {
  * Use `create(ViewSchema)` to create a new message.
  */
 export const ViewSchema: GenMessage<View> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 17);
+  messageDesc(file_signalpb_room, 19);
 
 /**
  * @generated from message lantern.signal.Change
@@ -1155,6 +1205,12 @@ export type Change = Message<"lantern.signal.Change"> & {
      */
     value: Move;
     case: "move";
+  } | {
+    /**
+     * @generated from field: lantern.signal.Restrict restrict = 600;
+     */
+    value: Restrict;
+    case: "restrict";
   } | { case: undefined; value?: undefined };
 };
 
@@ -1163,7 +1219,7 @@ export type Change = Message<"lantern.signal.Change"> & {
  * Use `create(ChangeSchema)` to create a new message.
  */
 export const ChangeSchema: GenMessage<Change> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 18);
+  messageDesc(file_signalpb_room, 20);
 
 /**
  * Event is one entry of the room's log, less its secrets.
@@ -1276,6 +1332,12 @@ export type Event = Message<"lantern.signal.Event"> & {
     case: "recording";
   } | {
     /**
+     * @generated from field: lantern.signal.Restrict restricted = 600;
+     */
+    value: Restrict;
+    case: "restricted";
+  } | {
+    /**
      * The rest go only to their actor, and to holders of the full feed.
      *
      * @generated from field: lantern.signal.Subscription subscribed = 14;
@@ -1334,7 +1396,7 @@ export type Event = Message<"lantern.signal.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 19);
+  messageDesc(file_signalpb_room, 21);
 
 /**
  * Move sends people to another room. It needs room version 5, and of a participant the moderate grant.
@@ -1365,7 +1427,7 @@ export type Move = Message<"lantern.signal.Move"> & {
  * Use `create(MoveSchema)` to create a new message.
  */
 export const MoveSchema: GenMessage<Move> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 20);
+  messageDesc(file_signalpb_room, 22);
 
 /**
  * MoveResult counts the people of a Move. The departures of those who were moved follow it.
@@ -1405,7 +1467,7 @@ export type MoveResult = Message<"lantern.signal.MoveResult"> & {
  * Use `create(MoveResultSchema)` to create a new message.
  */
 export const MoveResultSchema: GenMessage<MoveResult> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 21);
+  messageDesc(file_signalpb_room, 23);
 
 /**
  * @generated from message lantern.signal.Unpublish
@@ -1422,7 +1484,7 @@ export type Unpublish = Message<"lantern.signal.Unpublish"> & {
  * Use `create(UnpublishSchema)` to create a new message.
  */
 export const UnpublishSchema: GenMessage<Unpublish> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 22);
+  messageDesc(file_signalpb_room, 24);
 
 /**
  * @generated from message lantern.signal.Mute
@@ -1444,7 +1506,7 @@ export type Mute = Message<"lantern.signal.Mute"> & {
  * Use `create(MuteSchema)` to create a new message.
  */
 export const MuteSchema: GenMessage<Mute> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 23);
+  messageDesc(file_signalpb_room, 25);
 
 /**
  * Subscription points a video slot at a layer of a track, or an audio slot at a
@@ -1480,7 +1542,7 @@ export type Subscription = Message<"lantern.signal.Subscription"> & {
  * Use `create(SubscriptionSchema)` to create a new message.
  */
 export const SubscriptionSchema: GenMessage<Subscription> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 24);
+  messageDesc(file_signalpb_room, 26);
 
 /**
  * GrowSlots adds slots, video first, until the participant has at least so many of each kind.
@@ -1505,7 +1567,7 @@ export type GrowSlots = Message<"lantern.signal.GrowSlots"> & {
  * Use `create(GrowSlotsSchema)` to create a new message.
  */
 export const GrowSlotsSchema: GenMessage<GrowSlots> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 25);
+  messageDesc(file_signalpb_room, 27);
 
 /**
  * AddedSlots lists all the slots that a participant has beyond those of its transport, in
@@ -1525,7 +1587,7 @@ export type AddedSlots = Message<"lantern.signal.AddedSlots"> & {
  * Use `create(AddedSlotsSchema)` to create a new message.
  */
 export const AddedSlotsSchema: GenMessage<AddedSlots> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 26);
+  messageDesc(file_signalpb_room, 28);
 
 /**
  * @generated from message lantern.signal.Leave
@@ -1568,7 +1630,7 @@ export type Leave = Message<"lantern.signal.Leave"> & {
  * Use `create(LeaveSchema)` to create a new message.
  */
 export const LeaveSchema: GenMessage<Leave> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 27);
+  messageDesc(file_signalpb_room, 29);
 
 /**
  * @generated from enum lantern.signal.Leave.Reason
@@ -1609,7 +1671,7 @@ export enum Leave_Reason {
  * Describes the enum lantern.signal.Leave.Reason.
  */
 export const Leave_ReasonSchema: GenEnum<Leave_Reason> = /*@__PURE__*/
-  enumDesc(file_signalpb_room, 27, 0);
+  enumDesc(file_signalpb_room, 29, 0);
 
 /**
  * Attributes are merged into the participant's. An empty value deletes its key.
@@ -1635,7 +1697,7 @@ export type Attributes = Message<"lantern.signal.Attributes"> & {
  * Use `create(AttributesSchema)` to create a new message.
  */
 export const AttributesSchema: GenMessage<Attributes> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 28);
+  messageDesc(file_signalpb_room, 30);
 
 /**
  * @generated from message lantern.signal.Metadata
@@ -1652,7 +1714,7 @@ export type Metadata = Message<"lantern.signal.Metadata"> & {
  * Use `create(MetadataSchema)` to create a new message.
  */
 export const MetadataSchema: GenMessage<Metadata> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 29);
+  messageDesc(file_signalpb_room, 31);
 
 /**
  * AppMessage carries an application's own bytes, in order with the changes.
@@ -1711,7 +1773,7 @@ export type AppMessage = Message<"lantern.signal.AppMessage"> & {
  * Use `create(AppMessageSchema)` to create a new message.
  */
 export const AppMessageSchema: GenMessage<AppMessage> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 30);
+  messageDesc(file_signalpb_room, 32);
 
 /**
  * @generated from message lantern.signal.End
@@ -1730,7 +1792,7 @@ export type End = Message<"lantern.signal.End"> & {
  * Use `create(EndSchema)` to create a new message.
  */
 export const EndSchema: GenMessage<End> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 31);
+  messageDesc(file_signalpb_room, 33);
 
 /**
  * @generated from enum lantern.signal.End.Reason
@@ -1765,7 +1827,7 @@ export enum End_Reason {
  * Describes the enum lantern.signal.End.Reason.
  */
 export const End_ReasonSchema: GenEnum<End_Reason> = /*@__PURE__*/
-  enumDesc(file_signalpb_room, 31, 0);
+  enumDesc(file_signalpb_room, 33, 0);
 
 /**
  * Barred is the removal of somebody who is not in the room.
@@ -1784,7 +1846,7 @@ export type Barred = Message<"lantern.signal.Barred"> & {
  * Use `create(BarredSchema)` to create a new message.
  */
 export const BarredSchema: GenMessage<Barred> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 32);
+  messageDesc(file_signalpb_room, 34);
 
 /**
  * Readmit lifts a removal, so that the identity's older tokens work again.
@@ -1803,7 +1865,7 @@ export type Readmit = Message<"lantern.signal.Readmit"> & {
  * Use `create(ReadmitSchema)` to create a new message.
  */
 export const ReadmitSchema: GenMessage<Readmit> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 33);
+  messageDesc(file_signalpb_room, 35);
 
 /**
  * @generated from message lantern.signal.Reconnected
@@ -1822,7 +1884,7 @@ export type Reconnected = Message<"lantern.signal.Reconnected"> & {
  * Use `create(ReconnectedSchema)` to create a new message.
  */
 export const ReconnectedSchema: GenMessage<Reconnected> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 34);
+  messageDesc(file_signalpb_room, 36);
 
 /**
  * Moved records that the room got a new owner.
@@ -1854,7 +1916,7 @@ export type Moved = Message<"lantern.signal.Moved"> & {
  * Use `create(MovedSchema)` to create a new message.
  */
 export const MovedSchema: GenMessage<Moved> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 35);
+  messageDesc(file_signalpb_room, 37);
 
 /**
  * @generated from message lantern.signal.Error
@@ -1909,7 +1971,7 @@ export type Error = Message<"lantern.signal.Error"> & {
  * Use `create(ErrorSchema)` to create a new message.
  */
 export const ErrorSchema: GenMessage<Error> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 36);
+  messageDesc(file_signalpb_room, 38);
 
 /**
  * @generated from enum lantern.signal.Error.Code
@@ -2000,7 +2062,7 @@ export enum Error_Code {
  * Describes the enum lantern.signal.Error.Code.
  */
 export const Error_CodeSchema: GenEnum<Error_Code> = /*@__PURE__*/
-  enumDesc(file_signalpb_room, 36, 0);
+  enumDesc(file_signalpb_room, 38, 0);
 
 /**
  * @generated from enum lantern.signal.Source
