@@ -84,6 +84,8 @@ type fakeStore struct {
 	version atomic.Uint32
 	// list is the list of shards that it has committed.
 	list atomic.Pointer[logpb.ShardList]
+	// full makes it refuse new rooms, though it has workers.
+	full atomic.Bool
 	// keepsList makes it refuse any other, and say that it has a quorum.
 	keepsList atomic.Bool
 	// refusesJoin is as in the last question.
@@ -180,7 +182,7 @@ func (s *fakeStore) handle(conn *link.Conn, m *clusterpb.ToStore) {
 		case s.rooms[name] != nil:
 		case !m.GetLocate().GetCreate():
 			reply.Failure, reply.Era = clusterpb.Reply_FAILURE_NOT_FOUND, s.era
-		case len(s.workers) == 0:
+		case len(s.workers) == 0 || s.full.Load():
 			reply.Failure = clusterpb.Reply_FAILURE_FULL
 		default:
 			s.publish(&clusterpb.Directory{Rooms: []*clusterpb.Ownership{s.claim(name, s.workers[0])}})

@@ -197,8 +197,10 @@ func TestAGatewayThatHearsNobodyTakesNoClients(t *testing.T) {
 }
 
 func TestAFullFleetAnswersRepeatedJoinsToo(t *testing.T) {
-	inRig(t, 0, func(_ *testing.T, r *rig) {
+	inRig(t, 1, func(_ *testing.T, r *rig) {
+		r.store.full.Store(true)
 		r.join("r", true).closed(signalpb.Error_CODE_FULL)
+		time.Sleep(time.Second) // The gateway has surveyed the workers by now.
 		r.join("r", false).closed(signalpb.Error_CODE_FULL)
 	})
 }
