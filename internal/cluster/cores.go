@@ -45,3 +45,9 @@ func (c cores) of(role Role, n int) []int {
 
 // OnSpareCores calls start, whose child processes keep off the cores that servers have to themselves.
 func (c *Cluster) OnSpareCores(start func() error) error { return onCores(c.cores.spare, start) }
+
+// SpareCores returns those that OnSpareCores uses, or nil if nobody is confined.
+func (c *Cluster) SpareCores() []int { return c.cores.spare }
+
+// Cores returns those that the process is confined to, or nil.
+func (p *Process) Cores() []int { return p.cores }

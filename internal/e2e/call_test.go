@@ -73,12 +73,15 @@ func (c *call) awaitWithin(limit time.Duration, problem func() error) {
 // dropsAfter is how long a worker must be held up before it drops what it had queued.
 const dropsAfter = 300 * time.Millisecond
 
+// longStops returns the standstills in which a worker may have dropped what it had queued.
+func longStops(machine *standstill.Watcher) []standstill.Span {
+	return slices.DeleteFunc(machine.Spans(), func(s standstill.Span) bool { return s.To.Sub(s.From) < dropsAfter })
+}
+
 // framesExcused is how many frames each stream may have lost because the machine stood still.
 func framesExcused(machine *standstill.Watcher, interval time.Duration) (frames int) {
-	for _, s := range machine.Spans() {
-		if still := s.To.Sub(s.From); still >= dropsAfter {
-			frames += int(still/interval) + 1
-		}
+	for _, s := range longStops(machine) {
+		frames += int(s.To.Sub(s.From)/interval) + 1
 	}
 	return frames
 }

@@ -88,7 +88,7 @@ func TestADrainLosesNothing(t *testing.T) {
 	for i, got := range after {
 		want := before[i]
 		if lost := got.skips - want.skips; excused > 0 && lost <= excused {
-			want.skips, want.keyframes = got.skips, min(got.keyframes, want.keyframes+len(machine.Spans()))
+			want.skips, want.keyframes = got.skips, min(got.keyframes, want.keyframes+len(longStops(machine)))
 		}
 		if got != want {
 			t.Errorf("the drain changed %+v to %+v; the machine stood still for %v", before[i], got, machine.Total())

@@ -177,7 +177,15 @@ func (c *coordinator) judge(servers *cluster.Cluster, faults *injector, report *
 			timeline.Faults[i].LastMove = max(timeline.Faults[i].LastMove, at)
 		}
 	}
-	parts, err := ask[check.Summary](c, "Judge", timeline)
+	controls, err := ask[share.Controls](c, "Controls", share.Nothing{})
+	if err != nil {
+		return err
+	}
+	parts, err := each(c, func(m *member) (check.Summary, error) {
+		own := timeline
+		own.Late = evidence{controls, timeline.Faults}.lateness(m.index)
+		return call[check.Summary](c.ctx, m, "Judge", own)
+	})
 	if err != nil {
 		return err
 	}

@@ -126,12 +126,5 @@ func (d *injector) follow(b *injection) {
 // timeline returns what the faults did, once they have stopped.
 func (d *injector) timeline() check.Timeline {
 	d.running.Wait()
-	timeline := compile(d.faults, d.injections, d.cluster.Shards(), d.cluster.Processes(cluster.Worker))
-	if d.Standstill != nil {
-		timeline.Standstill = d.Standstill(d.start)
-	}
-	if d.Stolen != nil {
-		timeline.Stolen = d.Stolen(d.start)
-	}
-	return timeline
+	return compile(d.faults, d.injections, d.cluster.Shards(), d.cluster.Processes(cluster.Worker))
 }

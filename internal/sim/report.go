@@ -136,6 +136,9 @@ func (r *Report) writeFigures(w io.Writer) {
 		}
 	}
 	r.writeHosts(w)
+	if r.DiscountedRatio > 0 {
+		say(w, "  controls\tthe machines took %.2f%% of the people's time", 100*r.DiscountedRatio)
+	}
 	say(w, "\nIn milliseconds\tcount\tp50\tp99\tp99.9\tmax\t")
 	writeDistribution(w, "join", r.Join)
 	writeDistribution(w, "change acknowledged", r.ChangeAck)
@@ -195,8 +198,10 @@ func writeDistribution(w io.Writer, name string, d check.Distribution) {
 
 func (r *Report) writeViolations(w io.Writer) {
 	for _, kind := range check.Kinds {
-		if r.Violations[kind] > 0 {
-			say(w, "\n%s: %d", kind, r.Violations[kind])
+		if judged, raw := r.Violations[kind], r.RawViolations[kind]; judged != raw {
+			say(w, "\n%s: %d, or %d if the machines' time is not discounted", kind, judged, raw)
+		} else if judged > 0 {
+			say(w, "\n%s: %d", kind, judged)
 		}
 		shown := 0
 		for _, v := range r.Examples {

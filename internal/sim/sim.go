@@ -17,10 +17,8 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
-	"time"
 
 	"github.com/lanternwork/lantern/internal/cluster"
-	"github.com/lanternwork/lantern/internal/sim/check"
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 	"github.com/lanternwork/lantern/internal/sim/share"
 )
@@ -35,11 +33,6 @@ type Config struct {
 	Progress io.Writer
 	// KeepLogs keeps the servers' logs of a good run too.
 	KeepLogs bool
-	// Standstill is for tests on one machine. It returns when the machine stood still,
-	// counting from a start. That time is not held against any limit.
-	Standstill func(start time.Time) []check.Span
-	// Stolen likewise returns when any one core stood still. Only what the generator lost in that time is discounted.
-	Stolen func(start time.Time) []check.Span
 
 	// Hosts is empty for a run on loopback. Otherwise this is Hosts[Host],
 	// and all of them have the same FirstPort and copies of the same Credentials.
@@ -127,7 +120,7 @@ func (cfg Config) share() share.Config {
 		servers.Hosts = append(servers.Hosts, host.Host)
 		servers.FirstPort = cfg.FirstPort + 1 // The first is the coordinator's.
 	}
-	return share.Config{Scenario: s, Cluster: servers, Generators: cfg.Binary, Rooms: cfg.deal(rooms), Digest: cfg.digest()}
+	return share.Config{Scenario: s, Cluster: servers, Generators: cfg.Binary, Rooms: cfg.deal(rooms), Paths: cfg.paths(), Digest: cfg.digest()}
 }
 
 // digest covers all that the shares of a run must agree on.

@@ -11,4 +11,4 @@ On a quiet host nothing changes. A generator that is late for any other reason s
 
 **Not done.** A core that is stolen from a server alone can still fail a test. To discount every core's stops would hide true gaps on a large, busy machine, where some core is nearly always stopped.
 
-**Test.** `TestAStolenCoreExcusesOnlyTheGeneratorsStallAtThatTime`.
+**Since then** [one rule](../fair-verdict.md) has replaced this one, and covers a worker's core too.

@@ -9,13 +9,16 @@
 | 2207 | The audit knew of a comparison of logs only if two nodes were down at the same moment. It then blamed lantern for handshakes that the limits allow | It counts moves from the epoch's leap, after any restarts that may cause one. Its check of epochs already went by those |
 | 2208 | Simulated people asked for over 32 video slots in their join | They add the rest afterwards, as real clients do |
 | 2208 | Closing a large room's record held up the generator, and rooms that were still open took that for a gap | A packet that arrives after the run's end does not count |
-| 2208 | A relay's crash during a drain was held to the drain's 200 ms | A gap that touches the 0.6 s after that crash has the crash's limit |
+| 2208 | A relay's crash during a drain was held to the drain's 200 ms | A gap that begins with that crash, or within 0.6 s, has the crash's limit |
 | 2208 | A distant client's dials counted towards the second in which a join must be refused | It gets its dial's emulated round trips, or three dials' while a gateway is at fault |
 | 2208 | A first handshake that met a drain counted as the drain's gap | It counts as the time to join, but is still held to 2 s |
 | 1150 | `steal` excused any verdict, and video behind a thin uplink had no limit | Stops of under 300 ms excuse none, and that video is held to 2 s |
 
 **A proposal that we did not take.** The second for a join could have begun when the `Join` was sent. A gateway that is slow to accept connections would then have gone unseen.
 Allowing only the emulated round trips leaves the rule as it was wherever there is no `delay`.
+
+**Two first rules were too wide,** as a model that reviewed them found. One excused any gap that touched a relay's crash, even a drain's that ended just after it.
+The other excused everybody who had connected within a second before a drain. That is now her round trip and 100 ms.
 
 **A second cause.** With the dials allowed for, 4 of the 34 to 43 false alarms were left. All four had begun to dial 0.56 to 0.61 s before a gateway's kill, so their `Join` was under way when it died.
 Such a join may have committed, and must stay pending until the store is back. The checker now excuses exactly those, and the scenario passed twice.

@@ -37,9 +37,12 @@ func (g gaps) String() string {
 	return fmt.Sprintf("%d ms of sound and %d of picture", g.sound.Milliseconds(), g.picture.Milliseconds())
 }
 
-func gapsBetween(a, b *person, from time.Time, stalls ...standstill.Span) gaps {
+func gapsBetween(a, b *person, from time.Time) gaps { return gapsLess(nil, a, b, from) }
+
+// gapsLess leaves out the time that the machine took.
+func gapsLess(stalls standstill.Spans, a, b *person, from time.Time) gaps {
 	longest := func(medium string) time.Duration {
-		return max(a.longestGap(from, medium+b.identity, stalls...), b.longestGap(from, medium+a.identity, stalls...))
+		return max(a.longestGap(from, medium+b.identity, stalls), b.longestGap(from, medium+a.identity, stalls))
 	}
 	return gaps{longest("sound "), longest("picture ")}
 }
@@ -160,17 +163,13 @@ func TestACallSurvivesItsWorkers(t *testing.T) {
 		// So the middle drain is held to the bound with its pictures, and every drain with its sound, and by losing no packet.
 		var drains []time.Duration
 		for range 5 {
-			machine, before := standstill.Watch(t), s.losses(ada)
-			stops, from := standstill.WatchCores(t), time.Now()
-			lost := s.suffer(ada, drain)
-			// A host may stop only one core. The stops of all cores together would cover any gap, so only the longest counts.
-			running := gapsBetween(&ada.person, &s.host.person, from, stops()...)
-			silence := min(lost.sound-machine.Total(), running.sound)
-			dropped := s.losses(ada) - before
-			if silence >= drainBound || lost.longest() >= crashBound || dropped > 0 && machine.Total() < drainBound {
-				t.Errorf("a drain cost %v, and %d packets", lost, dropped)
+			machine, before, from := standstill.Watch(t), s.losses(ada), time.Now()
+			raw := s.suffer(ada, drain)
+			lost, dropped := gapsLess(machine.Cores(), &ada.person, &s.host.person, from), s.losses(ada)-before
+			if lost.sound >= drainBound || lost.longest() >= crashBound || dropped > 0 && machine.Longest() < drainBound {
+				t.Errorf("a drain cost %v, and %d packets; without the machine's time, %v", raw, dropped, lost)
 			}
-			drains = append(drains, min(lost.longest(), running.longest()))
+			drains = append(drains, lost.longest())
 		}
 		slices.Sort(drains)
 		if drains[len(drains)/2] >= drainBound {

@@ -54,7 +54,7 @@ func (s *studio) measure(g *guest, role cluster.Role, fault func(*cluster.Proces
 		s.revive(p)
 		s.recovers(g)
 		media = append(media, gapsBetween(&g.person, &s.host.person, from).longest().Milliseconds())
-		data = append(data, max(g.longestGap(from, "data host"), s.host.longestGap(from, "data ada")).Milliseconds())
+		data = append(data, max(g.longestGap(from, "data host", nil), s.host.longestGap(from, "data ada", nil)).Milliseconds())
 	}
 	fmt.Printf("%s: ms without media %v, without data %v; %d rejoins\n", s.Name(), media, data, len(s.host.all("left ada")))
 }

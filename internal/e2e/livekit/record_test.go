@@ -42,19 +42,12 @@ func (r *record) since(from time.Time, words string) (found []line) {
 
 func (r *record) all(words string) []line { return r.since(time.Time{}, words) }
 
-// longestGap is over the gaps between such lines that end after some time, each less the one stall that has most of it.
-func (r *record) longestGap(from time.Time, words string, stalls ...standstill.Span) (longest time.Duration) {
+// longestGap is over the gaps between such lines that end after some time, each less what one core lost of it.
+func (r *record) longestGap(from time.Time, words string, stalls standstill.Spans) (longest time.Duration) {
 	lines := r.all(words)
 	for i := len(lines) - 1; i > 0 && lines[i].at.After(from); i-- {
-		longest = max(longest, between(lines[i-1].at, lines[i].at, stalls))
+		last, next := lines[i-1].at, lines[i].at
+		longest = max(longest, next.Sub(last)-standstill.Total(stalls.Within(last, next)))
 	}
 	return longest
-}
-
-func between(from, to time.Time, stalls []standstill.Span) time.Duration {
-	var stalled time.Duration
-	for _, stall := range stalls {
-		stalled = max(stalled, min(stall.To.Sub(from), to.Sub(from))-max(stall.From.Sub(from), 0))
-	}
-	return to.Sub(from) - stalled
 }

@@ -24,7 +24,7 @@ func (t *trial) judgeGaps(p *Participant, gaps []gap) {
 		if fault == noFault && g.To >= t.measured.From {
 			calm = max(calm, g.length)
 		}
-		if g.length-g.overlap(t.timeline.Standstill...) >= limit && g.length > worst[fault].length {
+		if t.owed(g) >= limit && g.length > worst[fault].length {
 			worst[fault] = g
 		}
 	}
@@ -43,19 +43,20 @@ func (t *trial) judgeGaps(p *Participant, gaps []gap) {
 			}
 		}
 		var stalled time.Duration // The longest: a lag does not add up while it lasts.
-		for _, stall := range t.stalls {
-			stalled = max(stalled, g.overlap(stall))
+		for _, stall := range cut(t.stalls, g.Span) {
+			stalled = max(stalled, stall.length()-t.discount(stall))
 		}
 		incident := Incident{
 			Kind: kind, AtMs: millis(g.From - t.measured.From), Workers: t.workers(g.Span),
 			People: 1, LongestMs: millis(g.length), Gateways: map[string]int{p.gatewayAt(g.From): 1},
 		}
-		if _, limit := t.blame(g); g.length-stalled < limit {
+		if _, limit := t.blame(g); t.owed(g)-stalled < limit {
 			t.summary.Stalled++
 			incident.Stalled++
 		}
 		t.summary.Incidents.add(incident)
-		p.found(kind, g.From, "%v, %s; %s; the generator stalled for %.0f ms of it", g, when, t.owners(g.Span), millis(stalled))
+		p.found(kind, g.From, "%v, %s; %s; the machines took %.0f ms of it, and the generator stalled for %.0f ms more",
+			g, when, t.owners(g.Span), millis(g.length-t.owed(g)), millis(stalled))
 	}
 }
 
@@ -68,7 +69,10 @@ func (t *trial) blame(g gap) (fault int, limit time.Duration) {
 		}
 	}
 	// A relay's crash stops media whatever else goes on. Anybody may have been on that relay.
-	if i := slices.IndexFunc(t.timeline.Faults, func(f Fault) bool { return f.crashesRelay() && g.touches(Span{f.At, f.At + relayReturn}) }); i >= 0 {
+	began := func(f Fault) bool {
+		return f.crashesRelay() && g.To > f.At && Span{f.At - frozenGap, f.At + relayReturn}.Contains(g.From)
+	}
+	if i := slices.IndexFunc(t.timeline.Faults, began); i >= 0 {
 		fault = i
 	}
 	if fault == noFault && g.To < t.measured.From {
@@ -85,6 +89,8 @@ func (t *trial) blame(g gap) (fault int, limit time.Duration) {
 	switch network := group.Network; {
 	case network.Downlink.Limited() && (!g.audio() || fault == noFault), network.Loss > heavyLoss:
 		return fault, Never
+	case touches(g.Span, t.paused):
+		return fault, recoveryLimit + g.sending
 	case group.ThinUplink():
 		return fault, recoveryLimit + g.sending // The publisher may stop a layer, or have a long queue.
 	case network.LossBurst > 0 && g.audio():

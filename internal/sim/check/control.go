@@ -79,7 +79,7 @@ func (t *trial) compare(fault int) {
 		if exempt || len(controls) == 0 {
 			continue
 		}
-		length := func(g gap) time.Duration { return g.length - g.overlap(t.timeline.Standstill...) }
+		length := func(g gap) time.Duration { return t.owed(g) }
 		for _, control := range controls {
 			// A gap that reaches into a fault's window is that fault's, and must not raise its limit.
 			longest(&comparison.Control, only(within(gaps, control), func(g gap) bool { return !touches(g.Span, t.watched) }), length)

@@ -343,22 +343,6 @@ func TestVoid(t *testing.T) {
 	}
 }
 
-func TestAStolenCoreExcusesOnlyTheGeneratorsStallAtThatTime(t *testing.T) {
-	for name, c := range map[string]struct {
-		exit            int
-		stalled, stolen time.Duration // before the gap
-	}{
-		"both at the gap": {0, 0, 0}, "only the stall": {3, 0, time.Second}, "only the theft": {1, time.Second, 0}, "both apart from it": {1, time.Second, time.Second},
-	} {
-		s := newStage(t)
-		s.timeline.Stolen = []check.Span{{From: s.now - start - c.stolen, To: s.now - start - c.stolen + 200*ms}}
-		stallGenerator(s, c.stalled)
-		if s.report().ExitCode() != c.exit {
-			t.Errorf("%s: the exit code is not %d", name, c.exit)
-		}
-	}
-}
-
 func stallGenerator(s *stage, earlier time.Duration) {
 	for range 1000 {
 		s.run.Lagged(s.now, s.now)

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,11 +13,18 @@ import (
 // Report is the outcome of a run. Times are in milliseconds.
 type Report struct {
 	OK bool `json:"ok"`
-	// Void says why the generator could not offer the load, if it could not.
+	// Void says why the run shows nothing about the limits on time, if it does not.
 	Void         string       `json:"void,omitempty"`
 	Participants int          `json:"participants"`
 	Rooms        int          `json:"rooms"`
 	Violations   map[Kind]int `json:"violations"`
+	// RawViolations are what would be found if the controls discounted nothing.
+	RawViolations map[Kind]int `json:"raw_violations"`
+	// DiscountedRatio is the share of the people's time that the controls took off their gaps.
+	DiscountedRatio float64 `json:"discounted_ratio"`
+	// Noise is set if that was too much. Unjudged then has the limits on time that somebody missed, through nobody knows whose fault.
+	Noise    string `json:"noise,omitempty"`
+	Unjudged []Kind `json:"unjudged,omitempty"`
 	// Examples has the first few violations of each kind.
 	Examples []Violation `json:"examples"`
 	// Incidents groups the gaps that are violations, the largest first.
@@ -140,11 +148,12 @@ const lagLimit = 50 * time.Millisecond
 // Report judges the run of a scenario from the summary of all its rooms.
 func (s *Summary) Report(played *scenario.Scenario, timeline Timeline) *Report {
 	r := &Report{
-		Violations:   map[Kind]int{},
-		Examples:     []Violation{},
-		Incidents:    s.Incidents.largest(),
-		GeneratorLag: s.Lag.Distribution(),
-		Groups:       map[string]Figures{},
+		Violations:    map[Kind]int{},
+		RawViolations: map[Kind]int{},
+		Examples:      []Violation{},
+		Incidents:     s.Incidents.largest(),
+		GeneratorLag:  s.Lag.Distribution(),
+		Groups:        map[string]Figures{},
 	}
 	for _, p := range s.Present {
 		r.Participants, r.Rooms = max(r.Participants, p.Participants), max(r.Rooms, p.Rooms)
@@ -156,24 +165,33 @@ func (s *Summary) Report(played *scenario.Scenario, timeline Timeline) *Report {
 	}
 	r.Figures = all.figures(played.Duration, timeline)
 
-	findings := s.conclude(played, &all, timeline)
+	findings, raw := s.conclude(played, timeline), cmp.Or(s.Raw, s).conclude(played, timeline)
 	broken := 0
 	for _, kind := range Kinds {
-		r.Violations[kind] = findings.Counts[kind]
+		r.Violations[kind], r.RawViolations[kind] = findings.Counts[kind], raw.Counts[kind]
 		r.Examples = append(r.Examples, findings.Examples[kind]...)
 		broken += findings.Counts[kind]
 	}
+	r.DiscountedRatio = float64(s.Discounted) / float64(max(s.MediaTime, 1))
+	r.weighNoise(timeline)
 	r.Void = s.void(&all, broken)
+	if len(r.Unjudged) > 0 {
+		r.Void = fmt.Sprintf("%s, so %v could not be judged", r.Noise, r.Unjudged)
+	}
 	r.OK = broken == 0 && r.Void == ""
 	return r
 }
 
 // conclude adds the findings that need all rooms.
-func (s *Summary) conclude(played *scenario.Scenario, all *GroupSummary, timeline Timeline) Findings {
+func (s *Summary) conclude(played *scenario.Scenario, timeline Timeline) Findings {
 	var findings Findings
 	findings.merge(s.Findings, 0)
 	for i, f := range timeline.Faults {
-		if p99 := all.fault(i).Histograms[owedGap].quantile(0.99); f.failure() && p99 > recoveryLimit {
+		var owed Histogram
+		for _, group := range s.Groups {
+			owed.Merge(group.fault(i).Histograms[owedGap])
+		}
+		if p99 := owed.quantile(0.99); f.failure() && p99 > recoveryLimit {
 			findings.add(SlowRecovery, f.At, fmt.Sprint(f.Hit), "the p99 gap of %s %s is %.0f ms", f.Do, f.Target, millis(p99))
 		}
 		for g, group := range played.Groups {

@@ -115,7 +115,7 @@ func (t *trial) judgeRequests(p *Participant) {
 			if !outage.Contains(r.sent) {
 				continue
 			}
-			deadline := r.sent + refusalLimit + t.travel(r) + Span{r.sent, r.decided}.overlap(t.unheard...)
+			deadline := r.sent + refusalLimit + t.travel(r) + t.discount(Span{r.sent, min(r.decided, t.stop)}, t.away...)
 			if r.outcome == acknowledged && r.decided < outage.To {
 				p.found(AckedWithoutQuorum, r.decided, "%v was sent %v into an outage, and acknowledged during it", r, r.sent-outage.From)
 			} else if r.sent > outage.From+refusalLimit && deadline < min(outage.To, t.stop, r.decided) && !t.lostWithGateway(r) {
@@ -125,7 +125,7 @@ func (t *trial) judgeRequests(p *Participant) {
 		switch r.outcome {
 		case undecided:
 			// A client repeats a refused join by itself, so one may have only just been sent.
-			waited := t.stop - r.sent - Span{r.sent, t.stop}.overlap(t.unheard...)
+			waited := t.stop - r.sent - t.discount(Span{r.sent, t.stop}, t.away...)
 			if waited > refusalLimit+t.travel(r) && !touches(Span{t.stop, t.stop}, t.noQuorum) {
 				p.found(RequestUnanswered, r.sent, "%v was still pending at the end, after %v", r, t.stop-r.sent)
 			}

@@ -125,12 +125,20 @@ func (r *Run) LastMoves(timeline Timeline) []time.Duration {
 
 // Judge sums the run up. Call it once, after Stop and the last Audit.
 func (r *Run) Judge(timeline Timeline) *Summary {
-	r.mu.Lock()
-	stalls := r.stalls
-	r.mu.Unlock()
-	summary := &Summary{}
 	timeline = timeline.shifted(r.Measured().From)
-	timeline.Standstill = timeline.standstills(stalls)
+	summary := r.judge(timeline)
+	timeline.Late = Lateness{}
+	summary.Raw = r.judge(timeline)
+	return summary
+}
+
+// judge leaves the run as it was.
+func (r *Run) judge(timeline Timeline) *Summary {
+	summary := &Summary{}
+	r.mu.Lock()
+	stalls, earlier := r.stalls, r.findings
+	r.findings = Findings{}
+	r.mu.Unlock()
 	for _, room := range r.allRooms() {
 		room.judge(timeline, stalls, summary)
 	}
@@ -142,9 +150,11 @@ func (r *Run) Judge(timeline Timeline) *Summary {
 	}
 	summary.Lag.Merge(r.lag)
 	for _, s := range stalls {
-		summary.Lag.Add(s.To - s.From - s.overlap(timeline.Standstill...))
+		summary.Lag.Add(s.To - s.From - s.overlap(timeline.Late.Clients.worst(s)...))
 	}
+	summary.Findings.merge(earlier, r.Measured().From)
 	summary.Findings.merge(r.findings, r.Measured().From)
+	r.findings = earlier
 	return summary
 }
 

@@ -1,6 +1,9 @@
 package check
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Summary is what a set of rooms adds up to. The zero value is empty. It
 // survives gob and JSON, and those of disjoint sets of rooms merge.
@@ -19,6 +22,10 @@ type Summary struct {
 	Present []Presence
 	// Lag is how late the generators' loops came to their work.
 	Lag Histogram
+	// MediaTime sums the people's time in rooms with media, and Discounted the part of it that the controls took off their gaps.
+	MediaTime, Discounted time.Duration
+	// Raw is the same rooms' summary without the controls.
+	Raw *Summary
 }
 
 // Presence counts live sessions, and the rooms that have any.
@@ -130,6 +137,11 @@ func (s *Summary) Merge(other *Summary) {
 		s.present(second, p)
 	}
 	s.Lag.Merge(other.Lag)
+	s.MediaTime, s.Discounted = s.MediaTime+other.MediaTime, s.Discounted+other.Discounted
+	if other.Raw != nil {
+		s.Raw = cmp.Or(s.Raw, new(Summary))
+		s.Raw.Merge(other.Raw)
+	}
 }
 
 func (s *Summary) present(second int, p Presence) {

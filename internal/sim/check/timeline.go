@@ -60,10 +60,8 @@ type Timeline struct {
 	QuorumInDoubt [][]Span
 	// NoWorker has the spans in which no worker could take a room.
 	NoWorker []Span
-	// Standstill has the spans in which the machine stood still, if a test measured that.
-	Standstill []Span
-	// Stolen has those in which one of its cores did. They may overlap.
-	Stolen []Span
+	// Late is what the controls measured.
+	Late Lateness
 }
 
 // Fault is one fault as it happened.
@@ -129,37 +127,25 @@ func (f Fault) window() Span {
 	return window
 }
 
-// standstills adds to the machine's those parts of the generator's stalls in which a core was stolen.
-func (t Timeline) standstills(stalls []Span) []Span {
-	all, stolen := slices.Clone(t.Standstill), union(t.Stolen)
-	for _, stall := range union(stalls) {
-		for _, s := range stolen {
-			if both := stall.within(s); both.length() > 0 {
-				all = append(all, both)
-			}
-		}
-	}
-	return union(all)
-}
-
 // shifted returns the timeline on a clock that read start when measured time began.
 func (t Timeline) shifted(start time.Duration) Timeline {
-	shift := func(spans []Span) (moved []Span) {
-		for _, s := range spans {
-			moved = append(moved, Span{s.From + start, s.To + start})
-		}
-		return moved
-	}
-	moved := Timeline{NoWorker: shift(t.NoWorker), Standstill: shift(t.Standstill), Stolen: shift(t.Stolen)}
+	moved := Timeline{NoWorker: shift(t.NoWorker, start), Late: t.Late.shifted(start)}
 	for _, spans := range t.NoQuorum {
-		moved.NoQuorum = append(moved.NoQuorum, shift(spans))
+		moved.NoQuorum = append(moved.NoQuorum, shift(spans, start))
 	}
 	for _, spans := range t.QuorumInDoubt {
-		moved.QuorumInDoubt = append(moved.QuorumInDoubt, shift(spans))
+		moved.QuorumInDoubt = append(moved.QuorumInDoubt, shift(spans, start))
 	}
 	for _, f := range t.Faults {
 		f.At, f.Until, f.LastMove = f.At+start, f.Until+start, f.LastMove+start
 		moved.Faults = append(moved.Faults, f)
+	}
+	return moved
+}
+
+func shift(spans []Span, by time.Duration) (moved []Span) {
+	for _, s := range spans {
+		moved = append(moved, Span{s.From + by, s.To + by})
 	}
 	return moved
 }

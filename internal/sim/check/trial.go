@@ -22,15 +22,18 @@ type trial struct {
 	shard      int
 	// These two are of the room's shard.
 	noQuorum, quorumInDoubt []Span
-	// unheard is when the room's people were away or the machine stood still, and
-	// helpless adds the times with no quorum or no worker.
-	unheard, helpless []Span
-	stalls            []Span // Of the generator.
+	// away is when the room's people were, and helpless adds the times with no quorum or no worker.
+	away, helpless []Span
+	// paused has the times from each stop of an owner's core until the move that it caused.
+	paused []Span
+	stalls []Span // Of the generator.
 	// struck has the windows of the faults that hit the room's owner or its people, and
 	// failed those of them that were not planned, but for a steal that moved no room.
 	struck, failed []Span
 	// watched covers the windows of all faults, in order.
 	watched []Span
+	// unprompted has the planned moves that no fault caused, such as those for balance.
+	unprompted []*epochSpan
 	// frozen has the moves at which most of the room's tiles stood still.
 	frozen []time.Duration
 }
@@ -68,8 +71,8 @@ func (r *Room) judge(timeline Timeline, stalls []Span, summary *Summary) {
 		}
 	}
 	t.watched = union(t.watched)
-	t.unheard = union(slices.Concat(away, timeline.Standstill))
-	t.helpless = union(slices.Concat(t.noQuorum, timeline.NoWorker, t.unheard))
+	t.away = union(away)
+	t.helpless = union(slices.Concat(t.noQuorum, timeline.NoWorker, t.away))
 	r.judgeMeetings()
 	t.judgeMoves()
 	t.countRoom()
@@ -106,7 +109,16 @@ func (t *trial) judgeMoves() {
 				t.group.fault(j).BystanderMoves++
 			}
 		}
-		if worker := epochSpans[i-1].worker; !justified && epochSpans.condemned(i) {
+		if !caused && !epochSpans.condemned(i) {
+			t.unprompted = append(t.unprompted, moved)
+		}
+		if justified || !epochSpans.condemned(i) {
+			continue
+		}
+		worker := epochSpans[i-1].worker
+		if stop, stopped := t.stoppedBefore(worker, moved.since()); stopped {
+			t.paused = append(t.paused, Span{stop.From, moved.known() + verdictLag})
+		} else {
 			what := fmt.Sprintf("was declared failed: %s moved to %s in epoch %s", t.room.plan.Name, moved.worker, epochName(moved.epoch))
 			put(&t.summary.Misjudged, worker, Violation{NeedlessMove, millis(moved.since() - t.measured.From), worker, what})
 		}
@@ -185,6 +197,7 @@ func (t *trial) judgeMedia(p *Participant) {
 		}
 	}
 	t.judgeGaps(p, gaps)
+	t.countNoise(p)
 }
 
 // silentGaps stands in for the gaps of a participant without media: from each
@@ -205,13 +218,24 @@ func (t *trial) silentGaps(p *Participant) (gaps []gap) {
 			if served {
 				s.From = b.next.since()
 			}
-			if served && p.connected > s.From-settlingIn && s.length() < recoveryLimit {
-				continue // That wait is part of the time to join.
+			if !served || !p.stillJoining(s) {
+				gaps = append(gaps, gap{Span: s, length: s.length(), slot: noSlot})
 			}
-			gaps = append(gaps, gap{Span: s, length: s.To - s.From, slot: noSlot})
+		}
+	}
+	for _, move := range t.unprompted {
+		s := Span{move.since(), min(p.session.To, t.stop, p.since(move.epoch).heard)}
+		if s.From < t.room.woke && p.session.Contains(s.From) && !p.stillJoining(s) {
+			gaps = append(gaps, gap{Span: s, length: s.length(), slot: noSlot})
 		}
 	}
 	return gaps
+}
+
+// stillJoining reports whether a wait after a planned move is part of the time to join.
+func (p *Participant) stillJoining(wait Span) bool {
+	settled := p.connected + p.room.group().Network.RoundTrip() + promptAck
+	return settled > wait.From && wait.length() < recoveryLimit
 }
 
 func (p *Participant) during(b injection) bool { return p.session.From < b.To && p.session.To > b.From }
@@ -248,7 +272,7 @@ func (t *trial) measureAffected(fault int, p *Participant, all []gap) {
 	longest(&h[anyGap], gaps, gapLength)
 	longest(&h[audioGap], only(gaps, func(g gap) bool { return g.audio() }), gapLength)
 	longest(&h[videoGap], only(gaps, func(g gap) bool { return g.slot >= 0 }), gapLength)
-	longest(&h[owedGap], gaps, func(g gap) time.Duration { return g.length - g.overlap(t.helpless...) })
+	longest(&h[owedGap], gaps, func(g gap) time.Duration { return t.owed(g, t.helpless...) })
 	h[frozen].Add(frozenTime(all, f.soon()))
 	s.Experience.add(p, t.window(f))
 

@@ -22,6 +22,7 @@ import (
 	"github.com/lanternwork/lantern/internal/sim/check"
 	"github.com/lanternwork/lantern/internal/sim/load"
 	"github.com/lanternwork/lantern/internal/sim/scenario"
+	"github.com/lanternwork/lantern/internal/sim/standstill"
 )
 
 // GeneratorCommand is the subcommand of lantern that calls load.Serve.
@@ -37,6 +38,8 @@ type Config struct {
 	Generators string
 	// Rooms are those whose clients run here.
 	Rooms []scenario.Room
+	// Paths are those that this host keeps a control on.
+	Paths standstill.Paths
 	// Digest is the same for all the shares of one run.
 	Digest string
 }
@@ -54,6 +57,7 @@ type Share struct {
 
 	cluster *cluster.Cluster
 	pool    *load.Pool
+	prober  *standstill.Prober
 	logs    *logReader // Nil on a host without clients.
 	start   time.Time
 	usage   chan Usage
@@ -64,6 +68,7 @@ type Share struct {
 	mu         sync.Mutex
 	injections map[Injection]*course
 	cpuBefore  map[int]cpuSample // By fault.
+	traffic    []Traffic         // By Clock.
 }
 
 // Nothing is the argument or the reply of a method that has none.
@@ -114,6 +119,9 @@ func (s *Share) startServers(start func(context.Context, cluster.Config) (*clust
 	defer s.steps.Unlock()
 	ctx, cancel := context.WithTimeoutCause(s.ctx, readyLimit, fmt.Errorf("waited for %v", readyLimit))
 	defer cancel()
+	if err := s.startControls(); err != nil {
+		return err
+	}
 	c, err := start(ctx, s.cfg.Cluster)
 	if err != nil {
 		return err
@@ -304,6 +312,7 @@ func (s *Share) Close(keepLogs bool) (logs string) {
 	if s.pool != nil {
 		s.pool.Close()
 	}
+	s.prober.Close()
 	return logs
 }
 

@@ -6,7 +6,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// startOnEachCore starts an idle process on each core that this process may use.
 func startOnEachCore() (children []*child, err error) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
@@ -16,8 +15,8 @@ func startOnEachCore() (children []*child, err error) {
 		if !allowed.IsSet(core) {
 			continue
 		}
-		c, err := startOn(core)
-		if c == nil || err != nil {
+		c, err := startInRealTime([]int{core}, sleeper, core)
+		if c == nil {
 			return nil, err
 		}
 		children = append(children, c)
@@ -25,20 +24,22 @@ func startOnEachCore() (children []*child, err error) {
 	return children, nil
 }
 
-// startOn lets the process inherit its core and its priority from a thread that is then thrown away.
-// It starts nothing if real-time priority is refused, since a busy server on that core could then make it late.
-func startOn(core int) (c *child, err error) {
+// startInRealTime lets a control inherit its priority, and any cores that are given, from a thread that is then thrown away.
+// It starts nothing if that priority is refused.
+func startInRealTime(cores []int, kind string, settings any) (c *child, err error) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		runtime.LockOSThread()
 		var only unix.CPUSet
-		only.Set(core)
-		if err = unix.SchedSetaffinity(0, &only); err != nil {
-			return
+		for _, core := range cores {
+			only.Set(core)
 		}
-		if unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1}, 0) == nil {
-			c, err = start(realTime)
+		if cores != nil {
+			err = unix.SchedSetaffinity(0, &only)
+		}
+		if err == nil && unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1}, 0) == nil {
+			c, err = start(kind, settings)
 		}
 	}()
 	<-done

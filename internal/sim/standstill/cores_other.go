@@ -2,5 +2,8 @@
 
 package standstill
 
-// startOnEachCore starts nothing, since only Linux can tie a process to a core.
+// Only Linux has controls, since only it can tie a process to a core.
+
 func startOnEachCore() ([]*child, error) { return nil, nil }
+
+func startInRealTime([]int, string, any) (*child, error) { return nil, nil }

@@ -1,198 +1,122 @@
-// Package standstill tells a test for how long the whole machine stood still, as a
-// virtual machine does when its host is busy. That is the only time that a test
-// of real processes may discount.
+// Package standstill has the controls that tell the machine's delays from lantern's: when a core stood still, as
+// one of a virtual machine does when its host is busy, and when the path from another host fell silent.
+// That is the only time that a test of real processes may discount.
 //
-// The measure is an idle child process that does nothing but sleep and read the
-// clock. The kernel runs such a process ahead of busy ones, so neither a server
-// that burns CPU nor the test's own work can make it late. A container's CPU
-// quota can, since it stops all its processes together, so such a delay does not count.
+// Each control is a child process that does nothing else, at real-time priority, so that neither a server that burns CPU
+// nor the test's own work can make it late. Where that priority is refused there are no controls, and nothing is discounted.
 package standstill
 
 import (
 	"encoding/gob"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
-	"strings"
 	"sync"
-	"testing"
 	"time"
 )
 
-const (
-	nap = 2 * time.Millisecond
-	// least is the shortest delay that counts. Shorter ones are ordinary scheduling.
-	least = 50 * time.Millisecond
-	// A real-time process waits for no other, so its shorter delays count too. It naps longer, since each core has one.
-	realTimeNap, realTimeLeast = 10 * time.Millisecond, 10 * time.Millisecond
-	// asChild makes the test's executable an idle process of one of two kinds.
-	asChild            = "STANDSTILL_CHILD"
-	ordinary, realTime = "ordinary", "real-time"
-)
+// least is the shortest delay that counts.
+const least = 20 * time.Millisecond
 
-// Span is a time in which the machine stood still.
+// asChild names the variable that makes this executable a control, before any of its own work begins.
+const asChild, sleeper, prober = "LANTERN_STANDSTILL_CONTROL", "core", "paths"
+
+// Span is a time in which a control was late.
 type Span struct{ From, To time.Time }
 
+// Spans are in order, by the number of a core or of a host.
+type Spans map[int][]Span
+
 func init() {
-	switch os.Getenv(asChild) {
-	case ordinary:
-		idle(os.Stdin, os.Stdout, nap, least)
-	case realTime:
-		idle(os.Stdin, os.Stdout, realTimeNap, realTimeLeast)
+	var err error
+	switch questions := gob.NewDecoder(os.Stdin); os.Getenv(asChild) {
+	case sleeper:
+		err = sleep(questions, os.Stdout)
+	case prober:
+		err = probe(questions, os.Stdout)
 	default:
 		return
+	}
+	if !errors.Is(err, io.EOF) {
+		fmt.Fprintln(os.Stderr, "a control for standstills:", err)
 	}
 	os.Exit(0)
 }
 
-// idle answers each byte of its input with all the spans so far, until the input ends.
-func idle(in io.Reader, out io.Writer, nap, least time.Duration) {
-	asked := make(chan struct{})
-	go func() {
-		defer close(asked)
-		for {
-			if _, err := in.Read(make([]byte, 1)); err != nil {
-				return
-			}
-			asked <- struct{}{}
+// record is what a control has measured, in its own process.
+type record struct {
+	mu    sync.Mutex
+	spans Spans
+}
+
+func (r *record) add(key int, s Span) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.spans[key] = append(r.spans[key], s)
+}
+
+// serve answers each question with all the spans so far, until the parent has gone. It calls catchUp first.
+func (r *record) serve(questions *gob.Decoder, out io.Writer, catchUp func()) error {
+	for answers := gob.NewEncoder(out); ; {
+		if err := questions.Decode(new(bool)); err != nil {
+			return err
 		}
-	}()
-	var spans []Span
-	answers := gob.NewEncoder(out)
-	// Each round begins at the last one's reading of the clock, so that no moment goes unmeasured.
-	throttled, last := throttling(), time.Now()
-	for open := true; open; {
-		answer := false
-		select {
-		case <-time.After(nap):
-		case _, open = <-asked:
-			answer = open
-		}
-		counts, now := throttling(), time.Now()
-		if due := last.Add(nap); now.Sub(due) >= least && throttling() == throttled {
-			spans = append(spans, Span{due, now})
-		}
-		throttled, last = counts, now
-		if answer && answers.Encode(spans) != nil {
-			return
+		catchUp()
+		r.mu.Lock()
+		err := answers.Encode(r.spans)
+		r.mu.Unlock()
+		if err != nil {
+			return err
 		}
 	}
 }
 
-// throttling returns the container's counts of the times that it ran out of its quota, if there are any.
-func throttling() (counts string) {
-	for _, path := range []string{"/sys/fs/cgroup/cpu.stat", "/sys/fs/cgroup/cpu/cpu.stat"} {
-		stat, _ := os.ReadFile(path) // At most one of them exists.
-		for line := range strings.Lines(string(stat)) {
-			if strings.Contains(line, "throttled") {
-				counts += line
-			}
-		}
-	}
-	return counts
-}
-
-// child is the idle process. It exits when its parent does.
+// child is a control, as its parent has it.
 type child struct {
-	process   *os.Process
+	cmd       *exec.Cmd
+	input     io.Closer
 	mu        sync.Mutex
-	questions io.Writer
+	questions *gob.Encoder
 	answers   *gob.Decoder
 }
 
-var (
-	anywhere = sync.OnceValues(func() ([]*child, error) {
-		c, err := start(ordinary)
-		return []*child{c}, err
-	})
-	onEachCore = sync.OnceValues(startOnEachCore)
-)
-
-func start(kind string) (*child, error) {
+// start gives a control its settings, and returns once it is measuring.
+func start(kind string, settings any) (*child, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
 	cmd := exec.Command(self)
-	cmd.Env = append(os.Environ(), asChild+"="+kind)
+	cmd.Env, cmd.Stderr = append(os.Environ(), asChild+"="+kind, "GOMAXPROCS=1", "GORACE=atexit_sleep_ms=0"), os.Stderr
 	in, inErr := cmd.StdinPipe()
 	out, outErr := cmd.StdoutPipe()
 	if err := errors.Join(inErr, outErr, cmd.Start()); err != nil {
 		return nil, err
 	}
-	c := &child{process: cmd.Process, questions: in, answers: gob.NewDecoder(out)}
-	_, err = c.spans() // It is measuring once it answers.
-	return c, err
+	c := &child{cmd: cmd, input: in, questions: gob.NewEncoder(in), answers: gob.NewDecoder(out)}
+	if err = c.questions.Encode(settings); err == nil {
+		_, err = c.spans()
+	}
+	if err != nil {
+		c.stop()
+		return nil, fmt.Errorf("starting the control for %s: %w", kind, err)
+	}
+	return c, nil
 }
 
-func (c *child) spans() (spans []Span, err error) {
+func (c *child) spans() (spans Spans, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if _, err := c.questions.Write([]byte{0}); err != nil {
+	if err := c.questions.Encode(true); err != nil {
 		return nil, err
 	}
 	err = c.answers.Decode(&spans)
 	return spans, err
 }
 
-// Watcher measures from the moment that it was made.
-type Watcher struct {
-	t        testing.TB
-	children []*child
-	began    time.Time
+func (c *child) stop() {
+	_ = c.input.Close() // It exits at the end of its input.
+	_ = c.cmd.Wait()
 }
-
-// Watch starts to measure.
-func Watch(t testing.TB) *Watcher {
-	t.Helper()
-	return watch(t, anywhere)
-}
-
-// WatchCores starts to measure each core by itself, since a host often stops only some.
-// Its spans overlap, and excuse only a process that is known to have stalled at the same time.
-func WatchCores(t testing.TB) (spans func() []Span) {
-	t.Helper()
-	return watch(t, onEachCore).Spans
-}
-
-func watch(t testing.TB, started func() ([]*child, error)) *Watcher {
-	t.Helper()
-	children, err := started()
-	if err != nil {
-		t.Fatalf("starting the idle process: %v", err)
-	}
-	return &Watcher{t, children, time.Now()}
-}
-
-// Spans returns the standstills so far, in order.
-func (w *Watcher) Spans() (since []Span) {
-	var all []Span
-	for _, c := range w.children {
-		spans, err := c.spans()
-		if err != nil {
-			w.t.Errorf("asking the idle process: %v", err)
-		}
-		all = append(all, spans...)
-	}
-	for _, s := range all {
-		if s.From.Before(w.began) {
-			s.From = w.began
-		}
-		if s.To.After(s.From) {
-			since = append(since, s)
-		}
-	}
-	return since
-}
-
-// Total returns for how long the machine has stood still so far.
-func (w *Watcher) Total() (total time.Duration) {
-	for _, s := range w.Spans() {
-		total += s.To.Sub(s.From)
-	}
-	return total
-}
-
-// Elapsed returns the time so far in which the machine ran.
-func (w *Watcher) Elapsed() time.Duration { return time.Since(w.began) - w.Total() }

@@ -1,28 +1,81 @@
 package standstill
 
 import (
+	"net"
+	"net/netip"
 	"syscall"
 	"testing"
 	"time"
 )
 
-func TestOnlyTheTimeSinceTheWatchBeganCounts(t *testing.T) {
-	const stopped = 300 * time.Millisecond
-	w := Watch(t)
-	signal := func(s syscall.Signal) {
-		if err := w.children[0].process.Signal(s); err != nil {
-			t.Fatal(err)
-		}
-	}
-	signal(syscall.SIGSTOP)
-	time.Sleep(stopped)
-	later := Watch(t)
-	signal(syscall.SIGCONT)
+const stopped = 300 * time.Millisecond
 
-	if total := w.Total(); total < stopped-least || total > time.Since(w.began) {
+// halt stops a control for a time, as a hypervisor would.
+func halt(t *testing.T, c *child, meanwhile func()) {
+	t.Helper()
+	if err := c.cmd.Process.Signal(syscall.SIGSTOP); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(stopped)
+	meanwhile()
+	if err := c.cmd.Process.Signal(syscall.SIGCONT); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestOnlyTheTimeSinceTheWatchBeganCounts(t *testing.T) {
+	w, later := Watch(t), &Watcher{t: t}
+	children, _ := sleepers() // Watch has reported any error.
+	if len(children) == 0 {
+		t.Skip("real-time priority is refused")
+	}
+	halt(t, children[0], func() { later.began = time.Now() })
+	if total := w.Total(); total < stopped-2*least || total > time.Since(w.began) {
 		t.Errorf("a stop of %v measured %v", stopped, total)
 	}
 	if total := later.Total(); total > time.Since(later.began) {
 		t.Errorf("a watch that began at its end measured %v", total)
+	}
+}
+
+func TestTheStopsOfSeveralCoresDoNotAddUp(t *testing.T) {
+	at := func(second int64) time.Time { return time.Unix(second, 0) }
+	cores := Spans{0: {{at(0), at(3)}}, 1: {{at(3), at(5)}, {at(6), at(7)}}, 2: {{at(8), at(20)}}}
+	if total := Total(cores.Within(at(1), at(10))); total != 3*time.Second {
+		t.Errorf("the worst core lost %v", total)
+	}
+}
+
+func TestAProberNotesItsPeersSilence(t *testing.T) {
+	var addresses [2]netip.AddrPort
+	for i := range addresses {
+		socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		addresses[i] = socket.LocalAddr().(*net.UDPAddr).AddrPort()
+		socket.Close()
+	}
+	var probers [2]*Prober
+	for i := range probers {
+		p, err := Paths{Host: i, Listen: addresses[i], Peers: map[int]netip.AddrPort{1 - i: addresses[1-i]}}.Start()
+		if err != nil {
+			t.Fatal(err)
+		} else if p == nil {
+			t.Skip("real-time priority is refused")
+		}
+		defer p.Close()
+		probers[i] = p
+	}
+	time.Sleep(stopped)
+	from := time.Now()
+	halt(t, probers[1].child, func() {})
+	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(nap) {
+		silences, err := probers[0].Silences()
+		if total := Total(silences.Within(from, time.Now())); total >= stopped-2*least && len(silences[1]) > 0 {
+			return
+		} else if err != nil || time.Now().After(deadline) {
+			t.Fatalf("a stop of %v measured %v: %v", stopped, total, err)
+		}
 	}
 }

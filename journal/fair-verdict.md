@@ -1,0 +1,36 @@
+# Telling the machine's gaps from lantern's
+
+**The problem.** Any gap of 200 ms near a fault failed a run, whoever had caused it. On rented machines even plain datagrams fell silent for that long, 3 and 31 times in two runs.
+In a trial with 499 people and seven stalls of the network, the rule found 2,092 violations in a sound build and 2,094 in a broken one. So it was both unfair and blind.
+The tests had grown three excuses of their own: a standstill of the whole machine, a stolen core while the generator stalled, and the longest stop of any core. `lantern sim` had none.
+
+**The rule** is in [the manual](../docs/simulator.md#whose-gap-it-is). Time is taken off a wait only where a control that lantern cannot slow was late on that person's own path or cores. With a control on the path, that trial found 0 and 92.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| What measures a core? | The kernel's count of stolen time is sampled too coarsely, and misses other real-time work. An ordinary sleeper can be delayed by a busy server. Threads of one Go process would share its pauses | One real-time process on each core. Without that priority nothing is discounted, so the old sleeper for the whole machine is gone |
+| Which cores are hers, if nobody is pinned? | All together would cover any gap on a large machine. Pinning every process would change each scenario's load | The one core that lost most of that wait, among those that the process may use |
+| What measures a path? | Echoes need only one side, but a reflector answers strangers. One-way delay needs agreed clocks | Silences in a stream each way. A queue that is long and still flows is not excused |
+| What is a host's planned rate of packets? | The scenario's estimate is rough. The run's median rises with a lasting jam. The rate at the start misses `media_ahead` | Its rate in the last second that had no silence near it |
+| When is a run void? | Whenever the controls were late for over 2% of the time, which would void clean runs on a machine with many cores | Only the time that was taken off real gaps counts, and only if somebody missed a limit |
+| How are the raw counts kept? | A counter at each of five places that discount | The record is judged twice, so no place can forget |
+
+**Checks,** on four cores, once each. The noise was a real-time process on each core.
+
+| Noise | Scenario | Raw violations | Judged | Verdict |
+| --- | --- | --- | --- | --- |
+| Three stalls of 300 ms on the link between two hosts | 80 people, three kills and a drain | 152 | 0 | Passed, with 1.5% discounted |
+| A fifth of all cores at once, in bursts of 60 to 180 ms | `drains`; `workers` | 38; 11 | 0; 0 | Void, with 16% discounted |
+| The same, on each core by itself | The same | 5; 10 | 0; 0 | Void, with 5 and 6% |
+| A burst of 150 to 450 ms every 14 s or so | The same | 37; 0 | 0; 0 | Void, with 2.7%; passed |
+
+`TestOnlyHerOwnPathAndCoresAreDiscounted` has a planted case on each side of each rule.
+
+**People without media** could not be bystanders, since their moves for balance were not judged. Each such move now has a gap, as in a drain.
+
+## What it does not cover
+
+- **Ordinary neighbours.** A compiler on the same cores cannot delay a real-time sleeper, by design. One run beside such work was void, since its generator stalled for 181 ms while no control was late. That still fails a test.
+- **A planted defect in each large run,** which would void the run unless it is found, is not built.
+- **Stalls of a gateway's, a relay's or the store's own host** have no control. On one machine they share the generator's cores.
+- **The audit and the browsers' tests** use no controls yet. The queue only says, beside a failure, how long that job's cores stood still.
