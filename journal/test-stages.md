@@ -20,3 +20,24 @@ The package now runs alone, which adds about 90 s.
 We did not try it, since one false failure costs more than those minutes.
 
 **Temporary files.** The child process of a test that is marked as a known bug is meant to fail, and a failed cluster test keeps its logs. The child now gets its parent's temporary folder. The run above left nothing behind.
+
+## One queue
+
+The tests grew, and a run took 23 to 29 minutes. Four of eight runs of CI failed for tests that fail now and then. Eight stages ran one after another, yet within one of them `e2e` could start 32 clusters on all cores and the same ports.
+Measured one at a time, its tests kept a third of a core busy: a small cluster mostly waits.
+
+| Option | Why not, or why |
+| --- | --- |
+| A build tag on each test that watches the clock | It needs an edit of every file, and a test whose author forgets the tag runs beside the compilers |
+| Each test states its cores in its code | The queue would have to run a test to learn that |
+| A committed list of tests | A test that the list lacks would never run |
+| **Ask `go` and vitest, and time the rest** | Chosen. Every package is timed unless the Makefile names it as pure. A table of patterns gives the cores. A file of past times only orders the jobs, and picks the tests that get a process each |
+
+Jobs go widest first, and then longest first. Longest first alone would let narrow jobs take each core as it came free, so that a wide one would wait to the end. We reasoned that, and did not measure it.
+Each job has a network namespace with one idle link, since browsers gather no candidates without a default route.
+
+The first run took 15 minutes 10 s on 32 cores, while other work kept those cores busy: about 3.5 minutes for the stage that watches no clock, and 11 for 309 jobs, which had no recorded times for browsers or faults yet.
+Browsers' jobs kept 0.8 to 1.3 of their 6 cores busy by the kernel's count, which may miss some of their children, and the simulator's 0.2 to 1.9 of 8. We left that slack, since a stall costs more than a minute.
+Of 1,642 results, two were a new bug in the product, and one a [void run](fair-verdict.md#what-it-does-not-cover).
+
+**Not done.** Tests of order and of timeouts still run on real processes. The longest waits 135 s for a timeout, but on two idle cores that no longer holds anything up.

@@ -128,13 +128,15 @@ func (goTests) results(ctx context.Context, output []byte, _ string) (results []
 		if err := json.Unmarshal(line, &event); err != nil {
 			return nil, err
 		}
-		// What the subtests print belongs to their test.
-		test, _, isSubtest := strings.Cut(event.Test, "/")
 		if !strings.HasPrefix(event.Output, "=== ") {
-			printed[test] = append(printed[test], event.Output...)
+			printed[event.Test] = append(printed[event.Test], event.Output...)
 		}
-		if ended, ok := goOutcomes[event.Action]; ok && test != "" && !isSubtest {
-			results = append(results, result{test: test, outcome: ended, took: time.Duration(event.Elapsed * float64(time.Second)), output: string(printed[test])})
+		ended, ok := goOutcomes[event.Action]
+		test, subtest, _ := strings.Cut(event.Test, "/")
+		// A subtest has a result of its own only if it did not pass.
+		if ok && test != "" && (subtest == "" || ended != passed) {
+			took := time.Duration(event.Elapsed * float64(time.Second))
+			results = append(results, result{test: test, detail: subtest, outcome: ended, took: took, output: string(printed[event.Test])})
 		}
 	}
 	return results, nil

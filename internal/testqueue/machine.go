@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"slices"
@@ -11,6 +12,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/sim/standstill"
 )
 
 const jobTimeout = 20 * time.Minute
@@ -36,6 +39,9 @@ type machine struct {
 
 func inspectMachine(ctx context.Context) (m machine, err error) {
 	if m.cores, m.pins, err = usableCores(); err != nil {
+		return m, err
+	}
+	if _, err := standstill.Cores(); err != nil {
 		return m, err
 	}
 	_, err = outputOf(exec.CommandContext(ctx, inNamespace[0], slices.Concat(inNamespace[1:], []string{"true"})...))
@@ -86,8 +92,18 @@ func (m machine) run(ctx context.Context, j job, cores []int, scratch string) (e
 		_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // What it left behind would take the next job's cores.
 	}
 
+	if exit != nil {
+		ended.stops = stopsOf(cores, began)
+	}
 	output, readErr := os.ReadFile(log.Name())
 	results, parseErr := j.suite.results(ctx, output, resultFile)
 	ended.output, ended.results, ended.err = strings.ReplaceAll(string(output), "\x16", ""), results, errors.Join(exit, readErr, parseErr)
 	return ended
+}
+
+// stopsOf returns when the worst of some cores stood still since a moment. It excuses nothing, but helps to trace a failure.
+func stopsOf(cores []int, since time.Time) []standstill.Span {
+	all, _ := standstill.Cores() // A failure to start the controls has ended the queue.
+	maps.DeleteFunc(all, func(core int, _ []standstill.Span) bool { return !slices.Contains(cores, core) })
+	return all.Within(since, time.Now())
 }

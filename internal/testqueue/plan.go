@@ -46,6 +46,8 @@ var needs = []struct {
 	{regexp.MustCompile(`^(sdk/js|examples/\S+) test/`), need{6, 1}},
 	{regexp.MustCompile(`^internal/e2e/livekit:faults `), need{6, 2}},
 	{regexp.MustCompile(`:faults `), need{4, 1}},
+	// These have tests of several forwarding loops.
+	{regexp.MustCompile(`^internal/media/plane( |$)`), need{4, 2}},
 	{regexp.MustCompile(``), need{2, 2}},
 }
 

@@ -59,7 +59,7 @@ func TestATestCannotVanish(t *testing.T) {
 	module := t.TempDir()
 	for path, text := range map[string]string{
 		"go.mod":           "module m\ngo 1.26\n",
-		"sound/a_test.go":  header + "func TestPasses(*testing.T) {}\nfunc TestSkips(t *testing.T) { t.Skip() }",
+		"sound/a_test.go":  header + "func TestPasses(*testing.T) {}\nfunc TestSkips(t *testing.T) { t.Run(\"part\", func(t *testing.T) { t.Skip(\"why\") }) }",
 		"sound/b_test.go":  "//go:build faults\n\n" + header + "func TestTagged(t *testing.T) { t.Run(\"part\", func(t *testing.T) { t.Error(\"the reason\") }) }",
 		"panics/a_test.go": header + "func TestPanics(*testing.T) { panic(1) }\nfunc TestNeverStarts(*testing.T) {}",
 		"exits/a_test.go":  header + "func TestFirst(*testing.T) {}\nfunc TestMain(m *testing.M) { m.Run(); if len(os.Args) > 3 { os.Exit(1) } }",
@@ -85,8 +85,8 @@ func TestATestCannotVanish(t *testing.T) {
 		t.Errorf("the queue ended with %v", err)
 	}
 	for _, want := range []string{
-		"--- SKIP: sound TestSkips", "--- FAIL: sound:faults TestTagged", "the reason", "--- FAIL: panics TestPanics",
-		"--- FAIL: panics TestNeverStarts", "--- FAIL: exits TestFirst", "\n2 passed, 4 failed, 1 skipped\n",
+		"--- SKIP: sound TestSkips part a_test.go:5: why", "--- FAIL: sound:faults TestTagged", "the reason", "--- FAIL: panics TestPanics",
+		"--- FAIL: panics TestNeverStarts", "--- FAIL: exits TestFirst", "\n3 passed, 5 failed, 1 skipped\n",
 	} {
 		if !strings.Contains(printed.String(), want) {
 			t.Errorf("the report lacks %q:\n%s", want, &printed)

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/sim/standstill"
 )
 
 var errFailed = errors.New("tests failed")
@@ -35,6 +37,7 @@ type finished struct {
 	output    string
 	results   []result
 	err       error
+	stops     []standstill.Span
 }
 
 // judged returns the job's results, with a failure for each way in which a test could vanish.
@@ -49,6 +52,13 @@ func (f finished) judged() []result {
 		results = append(results, result{test: f.tests[0], detail: "or another test of its process", output: fmt.Sprintf("%v\n%s", f.err, lastLines(f.output, excerpt/2))})
 	}
 	return results
+}
+
+func (f finished) circumstances() string {
+	if len(f.stops) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" (one of its cores stood still %d times, for %v in all)", len(f.stops), standstill.Total(f.stops).Round(time.Millisecond))
 }
 
 func hasFailed(r result) bool { return r.outcome == failed }
@@ -88,9 +98,9 @@ func (r *report) add(f finished) {
 		r.counts[test.outcome]++
 		switch {
 		case test.outcome == failed:
-			r.failures = append(r.failures, fmt.Sprintf("--- FAIL: %s\n%s", name, lastLines(test.output, excerpt)))
+			r.failures = append(r.failures, fmt.Sprintf("--- FAIL: %s%s\n%s", name, f.circumstances(), gist(test.output)))
 		case test.outcome == skipped:
-			r.skips = append(r.skips, name)
+			r.skips = append(r.skips, strings.TrimSpace(name+" "+reason(test.output)))
 		case test.took >= slow:
 			r.times[name] = test.took
 		}
@@ -112,6 +122,15 @@ func (r *report) finish() error {
 	return nil
 }
 
+// gist is the start and the end of what a failed test printed. Its complaint may come before the logs that explain it, or after them.
+func gist(text string) string {
+	lines := strings.Split(strings.TrimRight(text, "\n"), "\n")
+	if len(lines) > excerpt {
+		lines = slices.Replace(lines, excerpt/3, len(lines)-2*excerpt/3+1, "...")
+	}
+	return lastLines(strings.Join(lines, "\n"), excerpt)
+}
+
 func lastLines(text string, count int) string {
 	lines := strings.Split(strings.TrimRight(text, "\n"), "\n")
 	lines = lines[max(len(lines)-count, 0):]
@@ -119,4 +138,10 @@ func lastLines(text string, count int) string {
 		lines[i] = fmt.Sprintf("    %.240s", line)
 	}
 	return strings.Join(lines, "\n")
+}
+
+// reason returns the last thing that a skipped Go test said, which comes just before its result.
+func reason(output string) string {
+	before, _, _ := strings.Cut(lastLines(output, 2), "--- SKIP")
+	return strings.TrimSpace(before)
 }
