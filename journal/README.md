@@ -4,18 +4,32 @@ One file for each design decision: the problem, the options with their numbers, 
 [bugs/](bugs) has one for each bug: who found it, its cause, its fix and what that cost. [One entry](bugs/890-open-bugs-and-their-tests.md) lists the open ones with their tests.
 These are records of their day. [docs/](../docs) describes the product as it is.
 
-## Ten to read first
+## Twenty to read first
 
-1. [Packet indexes across owners](index-scheme.md): how a successor goes on with the same keys, and never repeats an index.
-2. [What goes in a room's log](room-log.md), and what is kept out of it.
-3. [Resuming a call, and the epoch gate](resume.md): what clients do at a handoff.
-4. [Deciding that a worker has failed](failure-detection.md), without failing healthy ones.
-5. [Standbys](standbys.md): how media moves to the next worker with no signalling.
-6. [The lossless drain](drain.md).
-7. [Raft directly, in place of embedded etcd](store-engine.md).
-8. [Restarting a store node on any disk](store-rejoin.md).
-9. [The cost of a forwarded packet](data-plane.md).
-10. [A cluster in virtual time](simulation.md): how most bugs are found.
+These are the decisions that the rest builds on, in the order in which to read them. The first six explain the product. Of the others, read those for the part that you will change.
+
+| | Decision | What it settles |
+| --- | --- | --- |
+| 1 | [Packet indexes across owners](index-scheme.md) | How a successor goes on with the same keys, and never repeats an index |
+| 2 | [What goes in a room's log](room-log.md) | What survives a worker, and what is kept out so that the store can keep up |
+| 3 | [Resuming a call, and the epoch gate](resume.md) | What clients do at a handoff, and why a zombie cannot reach them |
+| 4 | [Deciding that a worker has failed](failure-detection.md) | Who may say so, without failing healthy ones |
+| 5 | [Standbys](standbys.md) | How media moves to the next worker with no signalling |
+| 6 | [The lossless drain](drain.md) | What one owner hands to the next in a planned move |
+| 7 | [A room is a replica, and its owner is parts](replica.md) | Where the rules of rooms live, apart from their effects |
+| 8 | [One name, many meetings](meetings.md) | Why a late request cannot act on the next meeting |
+| 9 | [Final answers](final-answers.md) | When a request may be called refused, and when it must stay pending |
+| 10 | [One committed cluster version](cluster-version.md) | What a new feature must wait for, so that an upgrade can roll back |
+| 11 | [Raft directly, in place of embedded etcd](store-engine.md) | What the store is made of |
+| 12 | [Restarting a store node on any disk](store-rejoin.md) | Why a node catches up before it votes |
+| 13 | [Generations](generations.md) | How epochs and keys stay safe when the log may have gone back |
+| 14 | [Health apart from scheduling](health.md) | How evidence about a worker becomes a state that placement acts on |
+| 15 | [The cost of a forwarded packet](data-plane.md) | Why the packet path is written by hand |
+| 16 | [All of a worker's cores, through one port](all-cores.md) | How loops share the rooms |
+| 17 | [The relay](relay.md) | How a client that knows nothing of handoffs survives one |
+| 18 | [LiveKit's clients](livekit.md) | How a gateway speaks for a foreign client |
+| 19 | [A cluster in virtual time](simulation.md) | How most bugs are found |
+| 20 | [Telling the machine's gaps from lantern's](fair-verdict.md) | What a test on real processes may excuse |
 
 ## Safety
 
@@ -171,4 +185,5 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 - [Trying to break the fixes of bugs 600 to 616](outside-check.md)
 - [Checking new shards, cheap links, recording and LiveKit's clients from outside](outside-check-of-growth.md)
 - [Keeping the probes in step](probes.md)
-- [The order of the tests](test-stages.md)
+- [The order of the tests, and their queue](test-stages.md)
+- [Telling the machine's gaps from lantern's](fair-verdict.md)
