@@ -3,6 +3,7 @@ package roomservice
 import (
 	"fmt"
 	"net/http"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -47,7 +48,11 @@ func (c *call) removeParticipant(wish *livekitpb.AboutParticipant) (proto.Messag
 	case wish.RevokeTokenTs != 0:
 		return nil, refuse("unimplemented", "a removal always bars the tokens that were issued before it, and takes no other time")
 	}
-	return new(emptypb.Empty), m.change(http.MethodDelete, nil, "participants", wish.Identity)
+	if err := m.change(http.MethodDelete, nil, "participants", wish.Identity); err != nil {
+		return nil, err
+	}
+	c.outlastSecond()
+	return new(emptypb.Empty), nil
 }
 
 func (c *call) moveParticipant(wish *livekitpb.ParticipantMove) (proto.Message, error) {
@@ -97,7 +102,11 @@ func (c *call) updateParticipant(wish *livekitpb.ParticipantChange) (proto.Messa
 	if err != nil {
 		return nil, err
 	}
-	return c.getParticipant(&livekitpb.AboutParticipant{Room: wish.Room, Identity: wish.Identity})
+	updated, err := c.getParticipant(&livekitpb.AboutParticipant{Room: wish.Room, Identity: wish.Identity})
+	if wish.Permission != nil || wish.Name != "" { // Apps change metadata and attributes many times a second.
+		c.outlastSecond()
+	}
+	return updated, err
 }
 
 // updateSubscriptions returns once the order has committed. Her gateway carries it out.
@@ -135,4 +144,14 @@ func (c *call) mute(wish *livekitpb.TrackChange) (proto.Message, error) {
 		return &livekitpb.ChangedTrack{Track: m.Track(track)}, err
 	}
 	return nil, refuse("not_found", "the participant has no track %.100q", wish.TrackSid)
+}
+
+// outlastSecond holds an answer back until the second in which its change was made is over. LiveKit's libraries date
+// tokens in whole seconds, and one that the app signs after this answer must count as newer than the change.
+func (c *call) outlastSecond() {
+	const clockError = 20 * time.Millisecond
+	select {
+	case <-time.After(time.Until(time.Now().Add(clockError).Truncate(time.Second).Add(time.Second + clockError))):
+	case <-c.request.Context().Done():
+	}
 }
