@@ -80,6 +80,7 @@ func (g *gateway) pursue(ctx context.Context, m *clusterpb.Command, try admin.Tr
 					m.FirstTriedUs += g.store.MaxLag(shard).Microseconds()
 				}
 			}
+			m.ClockSkewUs = time.Now().UnixMicro() - g.store.Time(shard).Microseconds()
 			if outcome := g.attempt(ctx, shard, reply.GetClaim(), m); outcome != nil {
 				return outcome, nil
 			}

@@ -484,3 +484,27 @@ func TestNothingIsGivenToSomebodyWhoseTokenIsForgotten(t *testing.T) {
 		expect(t, "its end", d.about("0", `grants {microphone: true}`), 0)
 	})
 }
+
+func TestARemovalGoesByWallTimeBeforeAnybodyHasJoined(t *testing.T) {
+	for _, wallAhead := range []time.Duration{3 * time.Second, -3 * time.Second} {
+		t.Run(wallAhead.String(), func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				for _, sw := range d.w.Workers {
+					sw.Wall = func() time.Time { return d.w.clock().Add(wallAhead) }
+				}
+				signed := func() *clusterpb.Admission {
+					pass := d.pass("eve")
+					pass.IssuedUs, pass.ClockSkewUs = pass.IssuedUs+wallAhead.Microseconds(), wallAhead.Microseconds()
+					return pass
+				}
+				d.command(&clusterpb.Command{Create: true, ClockSkewUs: wallAhead.Microseconds()})
+				old := signed()
+				d.w.Run(time.Second)
+				d.command(&clusterpb.Command{Identity: "eve", Change: changeOf(`leave {}`), ClockSkewUs: wallAhead.Microseconds()})
+				d.w.Run(100 * ms)
+				expect(t, "her old token", d.join(old).closed.GetCode(), forbidden)
+				expect(t, "her new token gets in", d.join(signed()).attached != nil, true)
+			})
+		})
+	}
+}

@@ -61,4 +61,6 @@ const (
 	Usage = 6
 	// Backups adds backups and restores, and the tombstones of deleted rooms.
 	Backups = 6
+	// CommandSkew has an admin command's entry say how far the shard's clock is from wall time, as a join's does.
+	CommandSkew = 6
 )

@@ -8,4 +8,7 @@ With the shard 40 s ahead, a locked breakout turned 21 of 21 movers away. Rooms 
 
 **The cause,** from reading. Only the entry of a join or a guest sets `Entrance.clockSkewUs`, so `Cutoff` and `WallUs` use the shard's clock uncorrected until then.
 
-**The bug is open.** No fix was tried, and it has no test. The fix to try is to log the gateway's skew with admin commands too, and to judge a join by the skew that it brings.
+**The fix.** A gateway sends its skew with every admin command, as with a join, and the command's entry has it if the owner's own clock agrees. A removal is thus dated by wall time from the first. The release's workers would not apply that, so it holds from version 6.
+Judging each join by the skew that it brings was the other way, but the removal's date would then change with whichever gateway she came through.
+
+**Tests.** `TestARemovalGoesByWallTimeBeforeAnybodyHasJoined` failed without the fix, with a slow shard and with a fast one.

@@ -1913,6 +1913,8 @@ type Command struct {
 	RecorderReport *adminpb.RecorderReport `protobuf:"bytes,160,opt,name=recorder_report,json=recorderReport,proto3" json:"recorder_report,omitempty"`
 	// In place of a change. From version 6.
 	Restore *RestoreLog `protobuf:"bytes,700,opt,name=restore,proto3" json:"restore,omitempty"`
+	// As in Admission.
+	ClockSkewUs int64 `protobuf:"zigzag64,701,opt,name=clock_skew_us,json=clockSkewUs,proto3" json:"clock_skew_us,omitempty"`
 	// Each of these is in place of a change, and is safe to repeat. The first has the people of an
 	// Inquiry, for the room that they go to. The second has that room's answer, for the one that they left. From version 5.
 	Coming        *logpb.Movers `protobuf:"bytes,180,opt,name=coming,proto3" json:"coming,omitempty"`
@@ -2096,6 +2098,13 @@ func (x *Command) GetRestore() *RestoreLog {
 		return x.Restore
 	}
 	return nil
+}
+
+func (x *Command) GetClockSkewUs() int64 {
+	if x != nil {
+		return x.ClockSkewUs
+	}
+	return 0
 }
 
 func (x *Command) GetComing() *logpb.Movers {
@@ -2323,7 +2332,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x03ask\x18\x01 \x01(\bR\x03ask\"<\n" +
 	"\bDelivery\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
-	"\x05event\x18\x02 \x01(\fR\x05event\"\x9a\x06\n" +
+	"\x05event\x18\x02 \x01(\fR\x05event\"\xbf\x06\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
@@ -2345,7 +2354,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x06delete\x18x \x01(\bR\x06delete\x12\x1c\n" +
 	"\ttemporary\x18y \x01(\bR\ttemporary\x12G\n" +
 	"\x0frecorder_report\x18\xa0\x01 \x01(\v2\x1d.lantern.admin.RecorderReportR\x0erecorderReport\x126\n" +
-	"\arestore\x18\xbc\x05 \x01(\v2\x1b.lantern.cluster.RestoreLogR\arestore\x12,\n" +
+	"\arestore\x18\xbc\x05 \x01(\v2\x1b.lantern.cluster.RestoreLogR\arestore\x12#\n" +
+	"\rclock_skew_us\x18\xbd\x05 \x01(\x12R\vclockSkewUs\x12,\n" +
 	"\x06coming\x18\xb4\x01 \x01(\v2\x13.lantern.log.MoversR\x06coming\x12.\n" +
 	"\aarrived\x18\xb5\x01 \x01(\v2\x13.lantern.log.MoversR\aarrivedB\v\n" +
 	"\t_metadataB\x10\n" +

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/slice"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -163,7 +164,8 @@ func (e *Entrance) ApplyArrivals(entry *logpb.Entry) {
 		e.arrivals = &logpb.Arrivals{HorizonUs: max(entry.TimeUs-JoinMemory.Microseconds(), entry.RefusedUs)}
 	}
 	e.wallAheadUs = entry.WallAheadUs
-	if entry.Event.GetJoined() != nil || entry.GetGuest() != nil {
+	isDatedCommand := entry.ClockSkewUs != 0 && e.present.Version() >= version.CommandSkew //mutant:command-skew
+	if entry.Event.GetJoined() != nil || entry.GetGuest() != nil || isDatedCommand {
 		e.clockSkewUs = entry.ClockSkewUs
 	}
 	if entry.Brought != nil || entry.GetExpectsMovers() { // Whoever comes late must find that the meeting has ended, if it has.

@@ -86,7 +86,7 @@ func (r *requests) join(s *Session) (logged bool, refusal *signalpb.Error) {
 		return false, r.outage(s.storeHint)
 	}
 	admission.AskedUs = min(admission.AskedUs, r.clock().Microseconds())
-	admission.ClockSkewUs = joining.AgreedSkew(admission.ClockSkewUs, r.host.Wall().UnixMicro()-r.clock().Microseconds())
+	admission.ClockSkewUs = r.agreedSkew(admission.ClockSkewUs)
 	entries, refusal := r.state.Admit(secret, admission, r.clock())
 	if t := admission.Transport; t.GetUnsignalled() && t.GetRelayed() && !r.host.Plane.HasRelays() {
 		refusal = cmp.Or(refusal, room.NoRelay())
@@ -146,9 +146,15 @@ func (r *requests) command(command *clusterpb.Command, storeHint bool, answer fu
 	return true
 }
 
+// agreedSkew takes a gateway's word on how far wall time is ahead of the shard's clock, and checks it against this worker's.
+func (r *requests) agreedSkew(gatewaysUs int64) int64 {
+	return joining.AgreedSkew(gatewaysUs, r.host.Wall().UnixMicro()-r.clock().Microseconds())
+}
+
 // decide logs all that a command comes to, or only its refusal, and returns the outcome.
 func (r *requests) decide(command *clusterpb.Command, afford func([]*logpb.Entry)) *signalpb.Event {
 	entries := r.state.Decide(command, afford)
+	entries[len(entries)-1].ClockSkewUs = r.agreedSkew(command.ClockSkewUs)
 	outcome := entries[len(entries)-1].Event
 	if outcome.GetRejected().GetCode() == signalpb.Error_CODE_FULL && !command.Retry {
 		return outcome // A rejection takes space too, and no other copy of the command exists.
