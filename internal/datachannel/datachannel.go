@@ -81,8 +81,15 @@ func (a *Association) Receive(now time.Time, packet []byte) error {
 		return nil
 	}
 	a.out.backoffs = 0 // The path is back, if it was gone.
-	for kind, value := range items(packet[commonHeader:]) {
-		if err := a.take(now, byte(kind>>8), byte(kind), value); err != nil {
+	var had [256]bool
+	for head, value := range items(packet[commonHeader:]) {
+		// A second SACK or FORWARD TSN in a packet would only cost another pass over a queue.
+		kind := byte(head >> 8)
+		if had[kind] && kind != typeData {
+			continue
+		}
+		had[kind] = true
+		if err := a.take(now, kind, byte(head), value); err != nil {
 			return err
 		}
 	}

@@ -11,7 +11,7 @@ const (
 	// window is how many bytes a client may send that have yet to be read. A chunk counts as at least minCost.
 	window, minCost = 256 << 10, 64
 	// maxAhead is in TSNs, and maxGaps is how many gaps one SACK reports.
-	maxAhead, maxGaps = 1 << 13, 128
+	maxAhead, maxGaps = 1 << 10, 128
 	// A SACK waits for the reader for up to maxHold, which is the most that RFC 9260 section 6.2 advises, or for ackEvery chunks.
 	maxHold, ackEvery = 150 * time.Millisecond, 8
 )
@@ -48,7 +48,7 @@ func (r *receiver) has(tsn uint32) bool { return !after(tsn, r.received) || r.ea
 // fits reports whether there is space for a chunk. A client counts small ones for less, so it may overrun the window.
 func (r *receiver) fits(tsn uint32) bool {
 	unblocks := tsn == r.received+1 && len(r.whole) == 0
-	return unblocks || r.bytes < 2*window && (r.seeking || tsn-r.received <= maxAhead)
+	return unblocks || r.bytes < 2*window && len(r.early) < maxAhead && (r.seeking || tsn-r.received <= maxAhead)
 }
 
 func (r *receiver) add(now time.Time, c *chunk) {

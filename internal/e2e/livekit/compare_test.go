@@ -62,7 +62,7 @@ func TestMeasureAgainstLiveKit(t *testing.T) {
 func lantern(fault func(*cluster.Process) error, roles ...cluster.Role) func(trial) (string, token.Key, func()) {
 	return func(t trial) (string, token.Key, func()) {
 		s := newStudio(t.TB, relayed)
-		return s.url(), s.key(), func() {
+		return s.proxy(), s.key(), func() {
 			var lost []*cluster.Process
 			for _, role := range roles {
 				lost = append(lost, s.serving(role))

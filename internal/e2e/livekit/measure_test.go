@@ -32,7 +32,7 @@ func TestMeasureEachProcessFailing(t *testing.T) {
 				t.Run(fmt.Sprint(path, "/", role, "/", what), func(t *testing.T) {
 					each(t, defaults, func(t *testing.T, kind sdk) {
 						s := newStudio(t, cluster.Config{Gateways: 2, Workers: 2, Relays: relays})
-						s.measure(s.invite(kind, "ada"), role, fault)
+						s.measure(s.inviteByProxy(kind, "ada"), role, fault, what == "pause")
 					})
 				})
 			}
@@ -40,7 +40,7 @@ func TestMeasureEachProcessFailing(t *testing.T) {
 	}
 }
 
-func (s *studio) measure(g *guest, role cluster.Role, fault func(*cluster.Process) error) {
+func (s *studio) measure(g *guest, role cluster.Role, fault func(*cluster.Process) error, paused bool) {
 	s.count(g)
 	var media, data []int64
 	for range *rounds {
@@ -50,7 +50,9 @@ func (s *studio) measure(g *guest, role cluster.Role, fault func(*cluster.Proces
 		from := time.Now()
 		s.check(fault(p))
 		s.recovers(g)
-		_ = p.Kill() // Only one that was paused is still there.
+		if paused {
+			s.check(p.Kill())
+		}
 		s.revive(p)
 		s.recovers(g)
 		media = append(media, gapsBetween(&g.person, &s.host.person, from).longest().Milliseconds())

@@ -8,16 +8,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 )
 
-// inviteByProxy is invite through HAProxy with the configuration that is shipped, without its TLS. Unlike
+// proxy returns the URL of HAProxy with the configuration that is shipped, without its TLS. Unlike
 // the cluster's own balancer, that tries another gateway if one is gone. The native SDKs try a resume only once.
-func (s *studio) inviteByProxy(kind sdk, identity string) *guest {
+func (s *studio) proxy() string {
 	s.Helper()
 	address, config := clustertest.FreeAddress(s.TB).String(), filepath.Join(s.TempDir(), "haproxy.cfg")
 	shipped, err := os.ReadFile("../../../deploy/proxies/haproxy.cfg")
@@ -33,16 +31,13 @@ func (s *studio) inviteByProxy(kind sdk, identity string) *guest {
 		conn, err := net.Dial("tcp", address)
 		return err == nil && conn.Close() == nil
 	})
-	g := s.start(kind, "ws://"+address, s.token(s.key(), identity), identity)
+	return "ws://" + address
+}
+
+func (s *studio) inviteByProxy(kind sdk, identity string) *guest {
+	s.Helper()
+	g := s.start(kind, s.proxy(), s.token(s.key(), identity), identity)
 	g.sees(time.Time{}, 1, "joined")
 	s.flows(g)
 	return g
-}
-
-func TestMeasureAFrozenGatewayBehindHAProxy(t *testing.T) {
-	measuring(t)
-	each(t, defaults, func(t *testing.T, kind sdk) {
-		s := newStudio(t, relayed)
-		s.measure(s.inviteByProxy(kind, "ada"), cluster.Gateway, pause)
-	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/datachannel"
@@ -38,11 +39,17 @@ type messages struct {
 	repeats, busy time.Time
 	// paused is until when the client is over its rate.
 	paused time.Time
+	// lossyLimit is looser than the room's, and only spares the work on a flood.
+	lossyLimit *rate.Limiter
 	// inherited has the packets that an earlier gateway had acknowledged. Nothing is asked for while that one's requests may yet commit.
 	inherited []*livekitpb.DataPacket
 	fencing   bool
 	// flush is nil unless a move waits for her packets. Those that SCTP holds are then not paced.
 	flush *flush
+}
+
+func newMessages(s *stay) *messages {
+	return &messages{stay: s, outbox: &outbox{stay: s}, lossyLimit: rate.NewLimiter(2*room.LossyRate, 2*room.LossyBurst)}
 }
 
 // read takes as many reliable packets as the client's limits allow, so that it cannot outrun the room. It returns when to go on, or zero.
@@ -95,6 +102,9 @@ func (ms *messages) follows(encoded []byte) bool {
 
 // takeLossy sends a packet through the log if it is too large to skip that.
 func (ms *messages) takeLossy(encoded []byte) {
+	if !ms.lossyLimit.Allow() {
+		return
+	}
 	packet := parsePacket(encoded, livekitpb.DataPacket_LOSSY)
 	if packet == nil {
 		return

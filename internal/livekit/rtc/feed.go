@@ -1,0 +1,103 @@
+package rtc
+
+import (
+	"errors"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/gateway/delegate"
+	"github.com/lanternwork/lantern/internal/livekit/model"
+	"github.com/lanternwork/lantern/proto/livekitpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// This file hands what the room sends to the parts of a call.
+
+func (c *call) hear(conn *connection) {
+	for range turnLength {
+		m, err := conn.session.Poll()
+		if refused, ok := errors.AsType[*delegate.RefusedError](err); ok && refused.Pass != nil {
+			c.news.sendToken(c.hello.moved(refused.Pass, time.Now()))
+			c.end(rejoin(livekitpb.DisconnectReason_MIGRATION, "the participant has been moved"))
+		} else if ok && conn == c.up && !passing(refused.Why) {
+			c.end(stop(livekitpb.DisconnectReason_STATE_MISMATCH, err.Error()))
+		} else if err != nil {
+			conn.lose(err)
+		}
+		if conn.session.Outranked(m) {
+			c.end(moved("another gateway has taken the call over"))
+		}
+		if m == nil || c.ending != nil {
+			return
+		}
+		c.take(conn, m)
+	}
+	c.post(func() {})
+}
+
+func (c *call) take(conn *connection, m *signalpb.ServerMessage) {
+	if m.GetAttached() != nil || m.GetRoute() != nil {
+		c.subscriptions.changed = true
+	}
+	conn.fromRoom(m)
+	if conn == c.down {
+		c.news.notePauses(m)
+		for _, event := range m.GetFeed().GetEvents() {
+			c.subscriptions.note(event.GetSubscribed())
+		}
+	}
+	if m.GetAttached() != nil && c.up.session.Epoch() == c.down.session.Epoch() && c.moved() {
+		c.askForResume()
+	}
+	if conn == c.up {
+		c.fromRoom(m)
+	}
+}
+
+func (c *call) takeMessage(event *signalpb.Event) {
+	if event.GetActor() == c.self.GetId() {
+		c.messages.noteCommitted(event.GetMessage())
+	} else if order := model.OrderIn(event, c.self.GetId()); order != nil {
+		c.subscriptions.order(order)
+	} else {
+		c.news.flush() // The client must know the sender.
+		c.deliveries.add(event, c.deliveries.sender(event.GetActor()), false)
+	}
+}
+
+func (c *call) fromRoom(m *signalpb.ServerMessage) {
+	switch kind := m.GetKind().(type) {
+	case *signalpb.ServerMessage_Feed:
+		for _, event := range kind.Feed.GetEvents() {
+			if event.GetMessage() != nil {
+				c.takeMessage(event)
+				continue
+			}
+			c.publications.note(event)
+			c.news.apply(event)
+			c.subscriptions.changed = true
+		}
+	case *signalpb.ServerMessage_Attached: // The last owner may not have logged it.
+		c.reportDevice()
+	case *signalpb.ServerMessage_Flush:
+		c.messages.askedToFlush(kind.Flush)
+	case *signalpb.ServerMessage_Handover:
+		c.handOver(kind.Handover)
+	case *signalpb.ServerMessage_Lossy:
+		c.deliveries.addLossy(kind.Lossy)
+	case *signalpb.ServerMessage_Talkers:
+		c.news.setTalkers(kind.Talkers)
+		c.subscriptions.hear(kind.Talkers.GetTracks())
+	case *signalpb.ServerMessage_Qualities:
+		c.news.setQualities(kind.Qualities)
+		c.checkPath()
+	case *signalpb.ServerMessage_TryElsewhere:
+		// These clients cannot try another gateway while they keep this one.
+		if c.server.Isolated() && c.movable() {
+			c.end(moved("the gateway cannot reach the store"))
+		} else if c.server.Isolated() {
+			c.end(rejoin(livekitpb.DisconnectReason_SERVER_SHUTDOWN, "the gateway cannot reach the store"))
+		}
+	case *signalpb.ServerMessage_Demand:
+		c.publications.demand(kind.Demand)
+	}
+}

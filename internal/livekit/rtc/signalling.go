@@ -1,0 +1,187 @@
+package rtc
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/internal/livekit/model"
+	"github.com/lanternwork/lantern/proto/livekitpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// This file hands what the client sends on its WebSocket to the parts of a call.
+
+// welcome takes a nil socket if the client did not wait for its join.
+func (c *call) welcome(sock *socket) {
+	if sock == nil {
+		c.end(stop(livekitpb.DisconnectReason_CLIENT_INITIATED, "the client did not wait for its join"))
+		return
+	}
+	c.socket = sock
+	c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Joined{Joined: &livekitpb.Joined{
+		Room: c.news.room(), Self: c.news.describeSelf(), Others: c.news.describeOthers(), IceServers: c.up.iceServers(),
+		Server: about(), ServerVersion: about().GetVersion(), PingIntervalS: pingInterval, PingTimeoutS: pingTimeout,
+		PublishCodecs: model.Codecs(), SubscriberPrimary: c.hello.twoConnections, FastPublish: true,
+	}}})
+	c.news.renewToken()
+	c.reportDevice()
+	for _, add := range c.hello.GetTracks() {
+		c.publications.announce(add)
+	}
+	if offer := c.hello.GetOffer(); offer.GetSdp() != "" {
+		// server-sdk-go reads messages before it has applied its own offer, and fails if the answer is there by then.
+		c.negotiator.takeOffer(offer)
+		if c.hello.GetClient().GetSdk() != goSDK {
+			c.negotiator.sendAnswer()
+		}
+	}
+}
+
+func (c *call) resume(sock *socket, h *hello) {
+	c.socket.close()
+	c.socket = sock
+	if client := c.hello.GetClient(); client != nil {
+		client.Network = h.GetClient().GetNetwork()
+	}
+	c.messages.repeats, c.mute = time.Now().Add(repeatWait), 0
+	if c.hello.settles() {
+		c.settled = time.Now().Add(settleTime)
+	}
+	if !c.eviction.began.IsZero() {
+		c.planEviction()
+	}
+	// A client that is told 0 drops all that it has held back. With 1 it loses at most its very first packet.
+	resumed := &livekitpb.Resumed{IceServers: c.up.iceServers(), Server: about(), LastSequence: max(c.messages.order.last, 1)}
+	c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Resumed{Resumed: resumed}})
+	c.publications.repeat()
+	c.news.repeat()
+	c.negotiator.repeat()
+	c.subscriptions.barred = nil
+	c.reportDevice()
+	if sync := h.GetSync(); sync != nil {
+		c.sync(sync)
+	}
+	for _, conn := range c.connections() {
+		conn.silence = 0
+		conn.session.ExpectRestart()
+	}
+}
+
+// reportDevice gives the stay's summary what the client has said of itself.
+func (c *call) reportDevice() {
+	report := &signalpb.Report{Device: c.hello.device(), Path: c.hello.GetClient().GetNetwork()}
+	c.session.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Report{Report: report}})
+}
+
+func (c *call) sync(m *livekitpb.Sync) {
+	c.subscriptions.sync(m)
+	c.deliveries.sync(m)
+}
+
+// listen passes a socket's messages to the call, which must have been given that socket first.
+func (c *call) listen(sock *socket) {
+	for {
+		m, size, err := sock.read()
+		if err != nil {
+			break
+		}
+		c.session.Pace(c.ctx, size/signalDiscount)
+		c.do(func() {
+			if c.socket == sock {
+				c.fromClient(m)
+				c.negotiator.sendAnswer()
+			}
+		})
+	}
+	sock.close()
+	c.post(func() {
+		if c.socket == sock {
+			c.socket = nil
+		}
+	})
+}
+
+// fromClient ignores what it does not know, such as candidates, for which an ICE-lite server has no use.
+func (c *call) fromClient(m *livekitpb.FromClient) {
+	c.mute = 0
+	c.messages.heard()
+	switch kind := m.GetKind().(type) {
+	case *livekitpb.FromClient_Offer:
+		c.negotiator.takeOffer(kind.Offer)
+	case *livekitpb.FromClient_Answer:
+		c.negotiator.takeAnswer(kind.Answer)
+	case *livekitpb.FromClient_AddTrack:
+		c.publications.announce(kind.AddTrack)
+	case *livekitpb.FromClient_Mute:
+		c.publications.mute(kind.Mute)
+	case *livekitpb.FromClient_Audience:
+		c.publications.restrict(kind.Audience)
+	case *livekitpb.FromClient_Subscribe:
+		c.subscriptions.overrule(kind.Subscribe)
+	case *livekitpb.FromClient_TrackSettings:
+		c.subscriptions.adjust(kind.TrackSettings)
+	case *livekitpb.FromClient_Sync:
+		c.sync(kind.Sync)
+	case *livekitpb.FromClient_UpdateSelf:
+		c.profile.update(kind.UpdateSelf)
+	case *livekitpb.FromClient_Leave:
+		c.eviction.told = !c.eviction.asked.IsZero() // She may be leaving to join again.
+		c.readLastPackets(lastPacketsWait)
+	case *livekitpb.FromClient_OldPing:
+		c.sendOldPong()
+	case *livekitpb.FromClient_Ping:
+		c.up.noteRoundTrip(kind.Ping.GetRoundTripMs())
+		c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Pong{Pong: &livekitpb.Pong{PingTimeMs: kind.Ping.GetTimeMs(), TimeMs: time.Now().UnixMilli()}}})
+	case *livekitpb.FromClient_Simulate:
+		if s := kind.Simulate; s.GetNodeFailure() || s.GetMigration() {
+			c.askForResume()
+		} else if s.GetServerLeave() || s.GetFullReconnect() {
+			c.end(rejoin(livekitpb.DisconnectReason_SERVER_SHUTDOWN, "the client has asked for a fault"))
+		}
+	case *livekitpb.FromClient_PublishDataTrack:
+		repeated := &livekitpb.Outcome_PublishDataTrack{PublishDataTrack: kind.PublishDataTrack}
+		c.tellOutcome(&livekitpb.Outcome{Code: livekitpb.Outcome_CODE_FORBIDDEN, Message: "unimplemented: lantern has no data tracks", Repeats: repeated})
+	case *livekitpb.FromClient_StoreBlob, *livekitpb.FromClient_GetBlob:
+		request := max(m.GetStoreBlob().GetRequest(), m.GetGetBlob().GetRequest())
+		c.tellOutcome(&livekitpb.Outcome{Code: livekitpb.Outcome_CODE_UNSUPPORTED, Message: "unimplemented: lantern has no data blobs", Request: request})
+	}
+}
+
+// readLastPackets ends the call once all that the client sends within a wait has committed.
+func (c *call) readLastPackets(wait time.Duration) {
+	c.left, c.listening = true, true
+	c.after(wait, func() { c.listening = false })
+	// It may be leaving only to join again, and would then take our own goodbye for the end.
+	c.socket.close()
+}
+
+func (c *call) sendOldPong() {
+	c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_OldPong{OldPong: time.Now().UnixMilli()}})
+}
+
+func (c *call) moved() bool { return c.up.moved() || c.down.moved() }
+
+// checkPath has a client that its owner no longer hears send from new ports, which may lead to another relay.
+func (c *call) checkPath() {
+	if c.news.qualities[c.self.GetId()] == signalpb.Quality_LEVEL_AWAY {
+		for _, conn := range c.connections() {
+			conn.checkPath(c.askForResume)
+		}
+	}
+}
+
+// askForResume has the client restart ICE, which some do for no other reason.
+func (c *call) askForResume() {
+	c.astray = 0
+	if wait := time.Until(c.settled); wait > 0 {
+		settled := c.settled
+		c.after(wait, func() {
+			if c.settled.Equal(settled) {
+				c.settled = time.Time{}
+				c.askForResume()
+			}
+		})
+		return
+	}
+	leave := &livekitpb.Leave{Reason: livekitpb.DisconnectReason_MIGRATION, Next: livekitpb.Leave_NEXT_RESUME}
+	c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Leave{Leave: leave}})
+}
