@@ -22,7 +22,7 @@ import (
 
 var phones = flag.Int("phones", 100, "how many clients the crowd on one gateway has")
 
-// Each phone in a room of crowdRoom sends the others a packet in every crowdPeriod.
+// Each phone in a room of crowdRoom sends the others a packet in every crowdPeriod, and one of them talks.
 const crowdRoom, crowdPeriod = 5, 2 * time.Second
 
 // crowd is some phones that all use one gateway at a time.
@@ -40,13 +40,22 @@ func (c *crowd) enter() {
 	for i := range *phones / crowdRoom * crowdRoom {
 		p := &phone{
 			ctx: c.Context(), identity: fmt.Sprint("phone", i), dtls: dtls, gateway: func() string { return c.gateway.Load().URL() },
-			numbers: map[string]uint32{}, counts: map[string]int{},
+			talks: i%crowdRoom == 0, numbers: map[string]uint32{}, counts: map[string]int{},
 		}
 		p.token = c.tokenWith(c.key(), p.identity, access.Grants{Room: fmt.Sprint("room", i/crowdRoom)})
 		c.phones = append(c.phones, p)
 		joins.Go(p.join)
 	}
 	c.check(joins.Wait())
+	c.awaitSound()
+}
+
+// awaitSound waits until every listener has heard her talker again.
+func (c *crowd) awaitSound() {
+	from := time.Now()
+	for _, p := range c.phones {
+		c.await(p.identity+" to hear", func() bool { return p.talks || c.look(p, func() int { return p.heard.Compare(from) }) > 0 })
+	}
 }
 
 // chat returns a function that ends it, and waits until everybody has had every packet.
@@ -98,28 +107,37 @@ func (c *crowd) spread(of func(*phone) time.Duration) string {
 	return fmt.Sprintf("%d, %d and %d ms", all[len(all)/2], all[len(all)*99/100], all[len(all)-1])
 }
 
-// lose ends the crowd's gateway, and waits until everybody has resumed at the other.
-func (c *crowd) lose(what string, fault func(*cluster.Process) error, next *cluster.Process) {
+// lose ends the crowd's gateway and some more processes, and waits until everybody has resumed at the next gateway.
+func (c *crowd) lose(what string, fault func(*cluster.Process) error, next *cluster.Process, more ...*cluster.Process) {
+	silence := func(p *phone) (d time.Duration) {
+		d, p.silence = p.silence, 0
+		return d
+	}
 	slowest := func(p *phone) (d time.Duration) {
 		d, p.slowest = p.slowest, 0
 		return d
 	}
-	c.Logf("before the %s, the slowest packet of each took %s", what, c.spread(slowest))
-	gateway, from := c.gateway.Swap(next), time.Now()
-	c.check(fault(gateway))
+	c.Logf("before the %s: silences of %s, and the slowest packets took %s", what, c.spread(silence), c.spread(slowest))
+	lost, from := append(more, c.gateway.Swap(next)), time.Now()
+	for _, p := range lost {
+		c.check(fault(p))
+	}
 	for _, p := range c.phones {
 		c.await(p.identity+" to resume", func() bool { return c.look(p, func() int { return p.resumed.Compare(from) }) > 0 })
 	}
+	c.awaitSound()
 	time.Sleep(2 * crowdPeriod)
 	resumed := c.spread(func(p *phone) time.Duration { return p.resumed.Sub(from) })
-	c.Logf("after the %s they resumed in %s, and the slowest packet of each took %s", what, resumed, c.spread(slowest))
-	c.revive(gateway)
+	c.Logf("after the %s: resumes in %s, silences of %s, and the slowest packets took %s", what, resumed, c.spread(silence), c.spread(slowest))
+	for _, p := range lost {
+		c.revive(p)
+	}
 }
 
 // With -phones and -v, it also gives the figures of docs/livekit.md.
 func TestACrowdOutlastsItsGateways(t *testing.T) {
 	t.Parallel()
-	c := &crowd{studio: &studio{trial: trial{t}, cluster: clustertest.Start(t, cluster.Config{StoreNodes: 1, Gateways: 2, Workers: 2, Relays: 1, Loops: 1})}}
+	c := &crowd{studio: &studio{trial: trial{t}, cluster: clustertest.Start(t, cluster.Config{StoreNodes: 1, Gateways: 2, Workers: 2, Relays: 2, Loops: 1})}}
 	first, second := c.cluster.Process("g1"), c.cluster.Process("g2")
 	usage := func() cluster.Usage {
 		u, err := first.Usage()
@@ -137,5 +155,6 @@ func TestACrowdOutlastsItsGateways(t *testing.T) {
 		(full.CPU-empty.CPU)/time.Duration(count), (after.CPU-full.CPU)/time.Duration(count)/(span/time.Second), int(after.Resident-empty.Resident)/count>>10)
 	c.lose("kill", kill, second)
 	c.lose("stop", drain, first)
+	c.lose("kill with a worker and a relay", kill, second, c.cluster.Process("w1"), c.cluster.Process("r1"))
 	finish()
 }

@@ -3,6 +3,7 @@
 package livekit
 
 import (
+	"bytes"
 	"context"
 	"encoding/base64"
 	"fmt"
@@ -18,7 +19,10 @@ import (
 	"github.com/coder/websocket"
 	pion "github.com/pion/datachannel"
 	"github.com/pion/logging"
+	"github.com/pion/rtcp"
+	"github.com/pion/rtp"
 	"github.com/pion/sctp"
+	"github.com/pion/srtp/v3"
 	"github.com/pion/stun/v4"
 	"google.golang.org/protobuf/proto"
 
@@ -30,45 +34,57 @@ import (
 	"github.com/lanternwork/lantern/proto/livekitpb"
 )
 
-// phone speaks LiveKit's protocol, with a data channel and no media, cheaply enough for thousands to run in one process.
+// phone speaks LiveKit's protocol, with a data channel and one stream of sound, cheaply enough for thousands to run in one process.
 // It resumes as livekit-client does, but repeats nothing by itself. Its SCTP is pion's.
 type phone struct {
 	ctx      context.Context
 	identity string
 	dtls     *handshake.Server
+	// talks says that it sends the sound. Any other phone listens.
+	talks bool
 	// gateway returns the URL of one that is running.
 	gateway func() string
 
-	token, sid string
-	offers     uint32
-	socket     *websocket.Conn
-	channel    *pion.DataChannel
-	sequence   uint32
+	token, sid      string
+	offers, resumes uint32
+	socket          *websocket.Conn
+	channel         *pion.DataChannel
+	sequence        uint32
 
 	mu sync.Mutex
 	// numbers has the last one of each sender's, as the server gives them, and counts has how many of hers have been taken.
 	numbers map[string]uint32
 	counts  map[string]int
-	// slowest is the longest that a packet has taken, and resumed is when the last resume was answered.
-	slowest time.Duration
-	resumed time.Time
-	problem error
+	// slowest is the longest that a packet has taken, and silence the longest wait for sound, which last came at heard.
+	slowest, silence time.Duration
+	// resumed is when the last resume was answered.
+	heard, resumed time.Time
+	problem        error
 }
 
 const phoneOffer = `v=0
 o=- 1 %d IN IP4 0.0.0.0
 s=-
 t=0 0
-a=group:BUNDLE 0
-m=application 9 UDP/DTLS/SCTP webrtc-datachannel
-c=IN IP4 0.0.0.0
-a=mid:0
-a=ice-ufrag:phone%[1]d
+a=group:BUNDLE 0 1
+a=ice-ufrag:phone%d
 a=ice-pwd:0123456789012345678901
 a=fingerprint:sha-256 %s
 a=setup:actpass
+m=application 9 UDP/DTLS/SCTP webrtc-datachannel
+c=IN IP4 0.0.0.0
+a=mid:0
 a=sctp-port:5000
+m=audio 9 UDP/TLS/RTP/SAVPF 111
+c=IN IP4 0.0.0.0
+a=mid:1
+a=rtcp-mux
+a=rtpmap:111 opus/48000/2
+%s
 `
+
+// A phone sends Opus frames of frameLength on phoneSSRC.
+const frameLength, phoneSSRC = 60 * time.Millisecond, 7
 
 func (p *phone) fail(format string, args ...any) {
 	p.mu.Lock()
@@ -84,14 +100,18 @@ func (p *phone) say(m *livekitpb.FromClient) {
 
 func (p *phone) offer() {
 	p.offers++
-	text := fmt.Sprintf(phoneOffer, p.offers, strings.ReplaceAll(fmt.Sprintf("% X", p.dtls.Fingerprint), " ", ":"))
+	direction := "a=recvonly"
+	if p.talks {
+		direction = fmt.Sprintf("a=sendonly\na=msid:- voice\na=ssrc:%d cname:phone", phoneSSRC)
+	}
+	text := fmt.Sprintf(phoneOffer, p.offers, p.resumes, strings.ReplaceAll(fmt.Sprintf("% X", p.dtls.Fingerprint), " ", ":"), direction)
 	offer := &livekitpb.Description{Type: "offer", Id: p.offers, Sdp: strings.ReplaceAll(text, "\n", "\r\n")}
 	p.say(&livekitpb.FromClient{Kind: &livekitpb.FromClient_Offer{Offer: offer}})
 }
 
 // dial joins, or resumes once there is a sid.
 func (p *phone) dial() (err error) {
-	hello := &livekitpb.Hello{Client: &livekitpb.Hello_Client{Sdk: 1}, Resume: p.sid != "", ParticipantSid: p.sid}
+	hello := &livekitpb.Hello{Client: &livekitpb.Hello_Client{Sdk: 1}, Settings: &livekitpb.Hello_Settings{AutoSubscribe: true}, Resume: p.sid != "", ParticipantSid: p.sid}
 	packed := base64.URLEncoding.EncodeToString(session.Encode(&livekitpb.PackedHello{Hello: session.Encode(hello)}))
 	address := p.gateway() + "/rtc/v1?" + url.Values{"access_token": {p.token}, "join_request": {packed}}.Encode()
 	p.socket, _, err = websocket.Dial(p.ctx, address, nil) //nolint:bodyclose // The library closes it.
@@ -118,9 +138,15 @@ func (p *phone) listen() *livekitpb.Description {
 		switch kind := m.Kind.(type) {
 		case *livekitpb.ToClient_Joined:
 			p.sid = kind.Joined.GetSelf().GetSid()
+			if p.talks {
+				p.say(&livekitpb.FromClient{Kind: &livekitpb.FromClient_AddTrack{AddTrack: &livekitpb.AddTrack{Cid: "voice", Source: livekitpb.TrackSource_MICROPHONE}}})
+			}
+			p.offer()
+		case *livekitpb.ToClient_SectionsWanted:
 			p.offer()
 		case *livekitpb.ToClient_Resumed:
 			p.say(&livekitpb.FromClient{Kind: &livekitpb.FromClient_Sync{Sync: p.noteResume()}})
+			p.resumes++
 			p.offer()
 		case *livekitpb.ToClient_Token:
 			p.token = kind.Token
@@ -235,7 +261,7 @@ func (p *phone) connect(answer string) (net.Conn, error) {
 	var reached atomic.Bool
 	go func() {
 		for p.ctx.Err() == nil {
-			check := stun.MustBuild(stun.TransactionID, stun.BindingRequest, stun.NewUsername(server.Ufrag+":phone1"), stun.RawAttribute{Type: stun.AttrUseCandidate},
+			check := stun.MustBuild(stun.TransactionID, stun.BindingRequest, stun.NewUsername(server.Ufrag+":phone0"), stun.RawAttribute{Type: stun.AttrUseCandidate},
 				stun.RawAttribute{Type: stun.AttrICEControlling, Value: make([]byte, 8)}, stun.NewShortTermIntegrity(passwordLine.FindStringSubmatch(answer)[1]), stun.Fingerprint)
 			_, _ = conn.Write(check.Raw)
 			time.Sleep(map[bool]time.Duration{false: 100 * time.Millisecond, true: 2500 * time.Millisecond}[reached.Load()])
@@ -243,20 +269,31 @@ func (p *phone) connect(answer string) (net.Conn, error) {
 	}()
 	s, ended := &secured{Conn: conn, inbound: make(chan []byte, 64)}, make(chan error, 1)
 	var keys handshake.RecordKeys
+	var material []byte
 	shaking := p.dtls.Start(handshake.Client{
 		Fingerprint: server.Transport().Fingerprint, Passive: true, Send: func(datagram []byte) { _, _ = conn.Write(datagram) },
-		Lasting: func(agreed handshake.RecordKeys) { keys = agreed }, Agreed: func(index.Material, [][]byte) { ended <- nil }, Failed: func(err error) { ended <- err },
+		Lasting: func(agreed handshake.RecordKeys) { keys = agreed }, Failed: func(err error) { ended <- err },
+		Agreed: func(agreed index.Material, _ [][]byte) {
+			material = agreed.Bytes()
+			ended <- nil
+		},
 	})
-	go s.sort(shaking, &reached)
+	go s.sort(shaking, &reached, p.hear)
 	if err := <-ended; err != nil {
 		return nil, err
 	}
+	// The material has each side's key, and then each side's salt. Ours are the second.
+	protection, err := srtp.CreateContext(material[16:32], material[44:], srtp.ProtectionProfileAeadAes128Gcm)
+	if err != nil {
+		return nil, err
+	}
+	go p.play(conn, protection)
 	s.records, err = datachannel.NewRecords(&livekitpb.Records{WriteKey: keys.Write, ReadKey: keys.Read, Next: keys.Next})
 	return s, err
 }
 
 // sort tells datagrams apart by their first byte (RFC 7983).
-func (s *secured) sort(shaking handshake.Session, reached *atomic.Bool) {
+func (s *secured) sort(shaking handshake.Session, reached *atomic.Bool, hear func()) {
 	const applicationData = 23
 	defer close(s.inbound)
 	for buffer := make([]byte, 1500); ; {
@@ -267,8 +304,43 @@ func (s *secured) sort(shaking handshake.Session, reached *atomic.Bool) {
 			reached.Store(true)
 		case buffer[0] < applicationData:
 			shaking.Receive(buffer[:n])
+		case buffer[0] >= 128 && buffer[1]&0x7f == 111:
+			hear()
 		case buffer[0] == applicationData:
 			s.inbound <- append([]byte(nil), buffer[:n]...)
+		}
+	}
+}
+
+func (p *phone) hear() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.heard.IsZero() {
+		p.silence = max(p.silence, time.Since(p.heard))
+	}
+	p.heard = time.Now()
+}
+
+// play sends a talker's frames, and about once a second anybody's report.
+func (p *phone) play(conn net.Conn, protection *srtp.Context) {
+	const samples, framesPerReport, sixtyMs = 2880, 16, 0x18
+	began := time.Now()
+	for frame := uint32(0); p.ctx.Err() == nil; frame++ {
+		time.Sleep(time.Until(began.Add(time.Duration(frame) * frameLength)))
+		var report rtcp.Packet = &rtcp.ReceiverReport{SSRC: phoneSSRC}
+		if p.talks {
+			header := rtp.Header{Version: 2, PayloadType: 111, SequenceNumber: uint16(frame), Timestamp: frame * samples, SSRC: phoneSSRC}
+			plain, _ := (&rtp.Packet{Header: header, Payload: bytes.Repeat([]byte{sixtyMs}, 60)}).Marshal()
+			sealed, _ := protection.EncryptRTP(nil, plain, nil)
+			_, _ = conn.Write(sealed) // What is not sent is seen not to arrive.
+			report = &rtcp.SenderReport{SSRC: phoneSSRC, NTPTime: uint64(frame) * (1 << 32 * 60 / 1000), RTPTime: frame * samples, PacketCount: frame + 1}
+		} else {
+			frame += framesPerReport - 1
+		}
+		if frame%framesPerReport == framesPerReport-1 {
+			plain, _ := report.Marshal()
+			sealed, _ := protection.EncryptRTCP(nil, plain, nil)
+			_, _ = conn.Write(sealed)
 		}
 	}
 }
