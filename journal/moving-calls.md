@@ -58,3 +58,13 @@ Chromium, behind HAProxy and a relay, on four cores:
 | An RPC and a text stream through an upgrade | Both failed | Both whole |
 | A new address | 4 rejoins of 4, 77 packets lost | None of 3, none of 741 lost |
 | 7 s without a network | 3 of 3, 141 lost | None of 2, none of 732 lost |
+
+With all four SDKs, a gateway's kill, stop and freeze each stopped media for under 100 ms, which is no more than at rest. Before, a kill cost 0.4 to 2 s. Twelve handoffs of each kind with no relay had no rejoin, where half were before.
+A worker, a gateway and a relay that were killed together cost 67 to 101 ms, against 338 to 2,485. [docs/livekit.md](../docs/livekit.md#recovery) has the figures, also for 2,000 clients on one gateway.
+
+A client costs a gateway 87 KiB among 2,000. It was 340 KiB among 60 with pion's SCTP and DTLS, which is not like for like: among 100 it is now 139 KiB. Nothing has been tuned for CPU.
+
+## Not built
+
+- The rest of a call is not a pure state machine. It is built from a snapshot and has one goroutine, but it reads the clock and sets timers itself, so its tests use `synctest`.
+- `lantern sim`, the seeded simulation and the audit have no such clients. The owner's side has schedules and mutants.

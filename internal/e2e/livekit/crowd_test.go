@@ -118,7 +118,7 @@ func (c *crowd) lose(what string, fault func(*cluster.Process) error, next *clus
 		return d
 	}
 	c.Logf("before the %s: silences of %s, and the slowest packets took %s", what, c.spread(silence), c.spread(slowest))
-	lost, from := append(more, c.gateway.Swap(next)), time.Now()
+	lost, from := append([]*cluster.Process{c.gateway.Swap(next)}, more...), time.Now()
 	for _, p := range lost {
 		c.check(fault(p))
 	}
