@@ -28,6 +28,7 @@ const (
 
 	whyCrashed = "crashed"        // The last process of its name died.
 	whyEarlier = "failed_or_sick" // An earlier leader found it so.
+	whyLink    = "link"           // Its clients suffered when it had a little more load.
 	whyStolen  = "stolen"         // A hypervisor takes much of its machine's time.
 )
 

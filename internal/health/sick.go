@@ -21,7 +21,19 @@ const (
 	worseFactor = 2
 	// fewestLostPeople keeps one household's bad network from emptying a quiet worker.
 	fewestLostPeople = 3
+	// For linkMemory after its clients have suffered, a worker is avoided from linkShare of the load that it had then.
+	linkMemory, linkShare = 30 * time.Minute, 0.6
 )
+
+// linkLimit is all that is known of the size of a worker's link. It only steers rooms, and refuses nobody, since the trouble may have passed.
+type linkLimit struct {
+	load  float64
+	until time.Time
+}
+
+func (l linkLimit) near(now time.Time, load float64) bool {
+	return now.Before(l.until) && load > linkShare*l.load
+}
 
 // diagnose has the sick workers avoided, and emptied too unless they are many.
 func (m *Monitor) diagnose() {
@@ -40,6 +52,9 @@ func (m *Monitor) diagnose() {
 			if stolen := w.Heartbeat.GetStolen(); stolen >= maxStolen && stolen >= worseFactor*usualStolen() {
 				m.avoid(w, whyStolen, LeastAvoidance)
 			}
+			if w.link.near(m.now, w.work.Load()) && symptom == "" {
+				m.avoid(w, whyLink, LeastAvoidance)
+			}
 		}
 		if symptom != "" && !w.Avoided() {
 			m.offend(w, symptom)
@@ -54,6 +69,9 @@ func (m *Monitor) diagnose() {
 		switch symptom := symptoms[i]; {
 		case mayEmpty && w.ailing.Lasted(m.now, sickPatience):
 			m.avoid(w, symptom, MostAvoidance) // With its rooms gone it will look well, and idle.
+			if symptom == WhyImpaired && !w.Sidelined() {
+				w.link = linkLimit{w.work.Load(), m.now.Add(linkMemory)}
+			}
 			w.backOff.emptiedFor = symptom
 		case symptom == WhyUnreachable:
 			m.avoid(w, symptom, MostAvoidance) // It loses its rooms one by one.

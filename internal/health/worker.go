@@ -13,6 +13,8 @@ type Workload interface {
 	// Rooms and Participants count those of this shard.
 	Rooms() int
 	Participants() int
+	// Load is the share of the worker that will be in use once the planned moves are over.
+	Load() float64
 	Draining() bool
 	// Listed reports whether gateways have been told of the worker.
 	Listed() bool
@@ -39,6 +41,7 @@ type Worker struct {
 	// inquiry holds while all gateways must.
 	inquiry spell.Spell
 	backOff backOff
+	link    linkLimit
 	// ailing holds while it shows a symptom.
 	ailing spell.Spell
 }

@@ -38,6 +38,28 @@ func TestSufferingIsSeenSoon(t *testing.T) {
 	}
 }
 
+func TestLossOnTheWayToTheWorkerIsSeenInSendersAndInViewers(t *testing.T) {
+	for loss, want := range map[float64]bool{0.02: false, 0.2: true} {
+		linktest.EachSeed(t, seeds, func(t *testing.T, seed uint64) {
+			call, _ := meeting(seed, 0, false)
+			call.run(2 * time.Second)
+			for _, p := range call.peers {
+				p.up.Loss = loss
+			}
+			call.run(8 * time.Second)
+			suffered, looked := 0, 0
+			for range 50 {
+				call.run(200 * ms)
+				people, measured := call.room.Suffering(call.now)
+				suffered, looked = suffered+people, looked+measured
+			}
+			if share := float64(suffered) / float64(looked); want && share < 0.7 || !want && share > 0.1 {
+				t.Errorf("with a loss of %v, people suffered at %d looks of %d", loss, suffered, looked)
+			}
+		})
+	}
+}
+
 func TestVideoIsWholeAtOnceAfterLeavingAnImpairedWorker(t *testing.T) {
 	eachSeed(t, 0, func(t *testing.T, c *call, v *peer) {
 		for _, drain := range []bool{true, false} {

@@ -319,3 +319,23 @@ func TestTheWorkersOfOneHostAreEmptiedThoughAllTheirClientsSuffer(t *testing.T) 
 	}
 	f.expectWithin(f.emptied(f.members[:3]...), 0, time.Second)
 }
+
+func TestAWorkerWhoseLinkHasBeenFullIsNotFilledAsFarAgain(t *testing.T) {
+	f := newFleet(t, 6)
+	f.setCost(1.0 / testCapacity)
+	narrow, filled := f.members[0], 0
+	f.eachTick = func() {
+		full := f.people()[narrow] > 600
+		if full && !narrow.impaired {
+			filled++
+		}
+		narrow.impaired = full
+	}
+	for range 28 {
+		f.populate(16, 15)
+	}
+	f.run(3 * time.Minute)
+	if people := f.people()[narrow]; filled != 1 || people < 300 {
+		t.Errorf("its link was filled %d times, and it ends with %d people", filled, people)
+	}
+}

@@ -171,6 +171,9 @@ type Status struct {
 	At       time.Duration // on the receiver's clock, which wraps every 12 days
 }
 
+// FeedbackCount returns the number of a TransportFeedback, which rises by one with each that is sent.
+func (p Packet) FeedbackCount() uint8 { return p.data[19] }
+
 // Statuses yields what a TransportFeedback says, in order of sequence number.
 func (p Packet) Statuses() iter.Seq[Status] {
 	return func(yield func(Status) bool) { p.statuses(yield) }

@@ -52,6 +52,7 @@ func (d *downlink) transportFeedback(packet feedback.Packet, now time.Duration) 
 	before, lost := d.Estimate(), d.Lost()
 	changed := d.Feedback(packet, now)
 	m.suffering.observe(d)
+	m.suffering.inbound.noteFeedback(packet.FeedbackCount(), now)
 	d.lossiness.observe(lost, d.Lost(), d.Congested(), now)
 	if !changed {
 		return

@@ -151,6 +151,7 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 	}
 	if lost := in.reception.Observe(at, header.Timestamp, int(l.track.rate)*1000, now); !in.rtx {
 		m.quality.Lost += lost
+		m.suffering.inbound.note(lost, now)
 	}
 	p := &m.room.scratch.packet
 	*p = Packet{Index: indexBase + at, Timestamp: header.Timestamp, Marker: header.Marker, Payload: payload, Level: silentLevel}

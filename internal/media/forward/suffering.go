@@ -6,15 +6,50 @@ const (
 	// A member suffers while a tenth of its last lossSample packets were lost, while its
 	// link has a queue, and for sufferingMemory after an overload, whose cure hides both.
 	lossSample, lossShare = 50, 10
+	longestHole           = 3
 	sufferingMemory       = 2 * time.Second
 )
 
-// suffering is what a member's transport-wide feedback says of the way to it.
+// suffering is what a member's transport-wide feedback says of the way to it, and what has come of the way from it.
 type suffering struct {
+	inbound inboundLoss
 	// The counts at which the present sample began.
 	reported, lost int64
 	lossy, queued  bool
 	overloaded     time.Duration
+}
+
+// inboundLoss samples a member's media and its feedback, since both are numbered. So a mere viewer is measured too.
+type inboundLoss struct {
+	arrived, lost int
+	lossy         bool
+	// sampled is when the last sample ended.
+	sampled time.Duration
+	// feedbackCount is the newest that has come, if fedBack is set.
+	feedbackCount uint8
+	fedBack       bool
+}
+
+// note takes a packet that has come, and how many it shows to be missing: -1 if it was taken for lost itself.
+func (l *inboundLoss) note(missing int, now time.Duration) {
+	// One long hole is an outage or a new numbering, and says nothing of the link as it is now.
+	l.arrived, l.lost = l.arrived+1, max(l.lost+min(missing, longestHole), 0)
+	if sent := l.arrived + l.lost; sent >= lossSample {
+		l.lossy, l.sampled = l.lost*lossShare >= sent, now
+		l.arrived, l.lost = 0, 0
+	}
+}
+
+func (l *inboundLoss) noteFeedback(count uint8, now time.Duration) {
+	step := int(int8(count - l.feedbackCount))
+	switch {
+	case l.fedBack && step > 0:
+		l.note(step-1, now)
+	case l.fedBack && step < 0 && step >= -longestHole:
+		l.note(-1, now)
+		return
+	}
+	l.feedbackCount, l.fedBack = count, true
 }
 
 func (s *suffering) observe(d *downlink) {
@@ -25,17 +60,20 @@ func (s *suffering) observe(d *downlink) {
 	s.queued = d.Congested()
 }
 
-// Suffering counts the members who have given feedback lately, and those of them who get less than they are sent.
+// Suffering counts the members who have lately given feedback or sent media, and those of them who lose much either way.
 func (r *Room) Suffering(now time.Duration) (people, measured int) {
 	if r.Quiet(now) {
 		return 0, 0
 	}
 	for _, m := range r.members {
-		if s := &m.suffering; now-m.departure.fedBack < sufferingMemory {
-			measured++
-			if s.lossy || s.queued || now-s.overloaded < sufferingMemory {
-				people++
-			}
+		s := &m.suffering
+		receives, sends := now-m.departure.fedBack < sufferingMemory, now-s.inbound.sampled < sufferingMemory
+		if !receives && !sends {
+			continue
+		}
+		measured++
+		if receives && (s.lossy || s.queued || now-s.overloaded < sufferingMemory) || s.inbound.lossy {
+			people++
 		}
 	}
 	return people, measured

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// A worker's link is impaired if half of its people suffer at once, in half of its rooms. A handful, or
-	// those of a few large rooms, may only share an office.
+	// A worker's link is impaired if half of its people suffer at once, in half of its rooms. A handful, or those of one
+	// room among others that fare well, may only share an office. A lone room has no such witnesses, and a move costs it little.
 	minImpairedPeople, minImpairedRooms = 10, 2
 	// That must outlast the queues that a takeover's keyframes leave on everybody's own link.
 	impairmentPatience = 500 * time.Millisecond
@@ -95,8 +95,10 @@ func (t *tally) add(people, measured int, first bool) {
 }
 
 func (i *impairment) judge(all tally, now time.Duration) {
+	mostPeople := all.people >= minImpairedPeople && 2*all.people >= all.measured
+	mostRooms := all.rooms >= min(minImpairedRooms, all.measuredRooms) && 2*all.rooms >= all.measuredRooms
 	switch {
-	case all.people < minImpairedPeople || 2*all.people < all.measured || all.rooms < minImpairedRooms || 2*all.rooms < all.measuredRooms:
+	case !mostPeople || !mostRooms:
 		i.since = 0
 	case i.since == 0:
 		i.since = now

@@ -15,16 +15,19 @@ func TestARoomOfTwoPartitionsIsOneRoomThatSuffers(t *testing.T) {
 	}
 }
 
-func TestAWorkerIsImpairedOnlyIfMostOfSeveralRoomsSuffer(t *testing.T) {
+func TestAWorkerIsImpairedOnlyIfMostOfItsRoomsSuffer(t *testing.T) {
 	for name, c := range map[string]struct {
 		rooms [][2]int // people who suffer, of those measured
 		want  bool
 	}{
-		"most of most rooms":       {[][2]int{{4, 4}, {5, 6}, {3, 4}, {0, 4}}, true},
-		"one large room":           {[][2]int{{200, 200}, {0, 4}, {1, 4}}, false},
-		"two offices among others": {[][2]int{{8, 8}, {8, 8}, {0, 30}}, false},
-		"one large office":         {[][2]int{{100, 100}, {4, 4}, {0, 4}, {0, 5}, {0, 4}}, false},
-		"a handful":                {[][2]int{{2, 2}, {2, 2}, {3, 3}}, false},
+		"most of most rooms":             {[][2]int{{4, 4}, {5, 6}, {3, 4}, {0, 4}}, true},
+		"one large room":                 {[][2]int{{200, 200}, {0, 4}, {1, 4}}, false},
+		"two offices among others":       {[][2]int{{8, 8}, {8, 8}, {0, 30}}, false},
+		"one large office":               {[][2]int{{100, 100}, {4, 4}, {0, 4}, {0, 5}, {0, 4}}, false},
+		"a lone room":                    {[][2]int{{30, 40}}, true},
+		"a lone room beside silent ones": {[][2]int{{30, 40}, {0, 0}}, true},
+		"a few of a lone room":           {[][2]int{{12, 40}}, false},
+		"a handful":                      {[][2]int{{2, 2}, {2, 2}, {3, 3}}, false},
 	} {
 		var all tally
 		for _, room := range c.rooms {
