@@ -15,6 +15,8 @@ import (
 const (
 	// sickPatience lets workers that share a cause all report it before the first is drained.
 	sickPatience = 50 * time.Millisecond
+	// A stutter takes longer to show. So while the median worker has stood still too, the first to stutter waits for sharedStutterPatience.
+	sharedStutterPatience = 2 * time.Second
 	// A worker is sick if it stutters, and is avoided from maxStolen. But there must be somewhere better
 	// to go, so its stalls or its stolen time must also be worseFactor times the median worker's.
 	maxStolen   = 0.4
@@ -66,8 +68,12 @@ func (m *Monitor) diagnose() {
 	}
 	mayEmpty := len(sick) > 0 && m.canSideline(sick, symptoms, fleet)
 	for i, w := range sick {
-		switch symptom := symptoms[i]; {
-		case mayEmpty && w.ailing.Lasted(m.now, sickPatience):
+		symptom, patience := symptoms[i], sickPatience
+		if symptom == WhyStutters && milliseconds(usualStall()) >= QuickAfter {
+			patience = sharedStutterPatience
+		}
+		switch {
+		case mayEmpty && w.ailing.Lasted(m.now, patience):
 			m.avoid(w, symptom, MostAvoidance) // With its rooms gone it will look well, and idle.
 			if symptom == WhyImpaired && !w.Sidelined() {
 				w.link = linkLimit{w.work.Load(), m.now.Add(linkMemory)}

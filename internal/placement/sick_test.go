@@ -339,3 +339,22 @@ func TestAWorkerWhoseLinkHasBeenFullIsNotFilledAsFarAgain(t *testing.T) {
 		t.Errorf("its link was filled %d times, and it ends with %d people", filled, people)
 	}
 }
+
+func TestTheFirstToStutterInAStarvedFleetIsNotEmptied(t *testing.T) {
+	f := newFleet(t, 4)
+	f.populate(40, 10)
+	for _, m := range f.members {
+		m.stallMs = 120
+	}
+	first := f.members[0]
+	first.stutters, first.stallMs = true, 280
+	f.run(1500 * time.Millisecond)
+	for _, m := range f.members {
+		m.stutters, m.stallMs = true, 280
+	}
+	f.run(10 * time.Second)
+	f.expectCalm()
+
+	first.stallMs = 600
+	f.expectWithin(f.emptied(first), 2*time.Second, 3*time.Second)
+}

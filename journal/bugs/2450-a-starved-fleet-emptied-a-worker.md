@@ -1,0 +1,22 @@
+# 2450. A starved fleet emptied the first worker to stutter
+
+**Found by** a model that starved all servers at once, and left the clients their cores. It was looking for the calls that [bug 1090](1090-calls-dropped-on-a-starved-host.md) had dropped.
+
+**Method.** `lantern sim` played about 7,400 people, over a quarter of them with light media, on four workers, three gateways and three store nodes. Each person left once a minute. For 20 s every server was under `throttle` to 50%, or under `steal` of 45% in bursts of 150 ms.
+The two scenarios ran side by side on 32 cores, three times for each build in turn. Three of the runs with `steal` were void for a generator's lag of 53 to 59 ms. Commit d11402e1 has the [cure for jams](../jams.md).
+
+| | Build | Calls dropped | Workers failed | Rooms moved, but for balance | Ack p99, s | Audio usable, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| `throttle` | b198e301 | 0, 0, 0 | 6, 7, 0 | 3,559, 2,856, 0 | 15, 19, 4.6 | 50, 46, 87 |
+| | d11402e1 | 0, 0, 0 | 0, 0, 0 | 8, 3, 213 | 3.3, 2.4, 4.8 | 80, 84, 77 |
+| `steal` | b198e301 | 0, 0, 0 | 1, 1, 1 | 459, 443, 425 | 0.8, 0.7, 0.7 | 94, 97, 97 |
+| | d11402e1 | 0, 0, 0 | 0, 1, 1 | 192, 210, 472 | 0.7, 0.7, 0.7 | 98, 96, 97 |
+
+So starved servers dropped no call. Video stopped for the whole 20 s under `throttle`, and joins were refused for up to 37 s, in both builds. We did not trace why that outlasts the shortage.
+The three runs of b198e301 under `throttle` also reported `wrong_media`, 18 to 243 times, and those of d11402e1 did not. That was not traced either.
+
+**What still fed on itself.** In four of d11402e1's six runs, 18 to 260 rooms moved as `stutters`, to workers that were as starved. We take the cause to be this: a worker must stutter, with stalls twice as long as the median worker's, and at the start of a shortage the unluckiest one does.
+
+**Fix.** While the median worker has lately stood still for 70 ms, a stutter must last for 2 s before its worker is emptied. By then the others have shown theirs. `TestTheFirstToStutterInAStarvedFleetIsNotEmptied` holds that.
+
+**Cost.** Among noisy machines, the one that really is worse keeps its rooms 2 s longer.
