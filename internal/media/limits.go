@@ -4,8 +4,10 @@ package media
 
 import (
 	"math"
+	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -43,6 +45,21 @@ func PayloadTypes(t *signalpb.Transport, codec signalpb.Codec) (media, rtx uint8
 	default:
 		return 0, 0
 	}
+}
+
+// TakesRTX reports whether a transport has RTX for any codec.
+func TakesRTX(t *signalpb.Transport) bool { return hasRTX(t, func(uint8) bool { return true }) }
+
+// IsRTX reports whether a transport's payload type is that of some codec's RTX.
+func IsRTX(t *signalpb.Transport, payloadType uint8) bool {
+	return hasRTX(t, func(rtx uint8) bool { return rtx == payloadType })
+}
+
+func hasRTX(t *signalpb.Transport, matches func(rtx uint8) bool) bool {
+	return slices.ContainsFunc(codec.Video, func(c signalpb.Codec) bool {
+		_, rtx := PayloadTypes(t, c)
+		return rtx != 0 && matches(rtx)
+	})
 }
 
 // Readable reports whether a track is in the clear, or has the encryption that a transport's client knows. Any other client would play it as noise.

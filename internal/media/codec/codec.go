@@ -32,16 +32,14 @@ type Info struct {
 }
 
 // Inspect reads a payload. A malformed one yields the zero Info.
-func Inspect(codec signalpb.Codec, payload []byte) Info {
-	switch codec {
-	case signalpb.Codec_CODEC_VP8:
-		return inspectVP8(payload)
-	case signalpb.Codec_CODEC_H264:
-		return inspectH264(payload)
-	default:
-		return Info{}
-	}
-}
+func Inspect(codec signalpb.Codec, payload []byte) Info { return FormatOf(codec).Inspect(payload) }
+
+// OpensKeyframe reports that the payload may be the first of a keyframe.
+func (i Info) OpensKeyframe() bool { return i.Key || i.Units.Has(SPS) }
+
+// MayEndFrame reports whether a marker on the payload's packet is to be believed. Some
+// senders mark an H.264 parameter set, though its picture follows with its timestamp.
+func (i Info) MayEndFrame() bool { return i.Units == 0 || i.Units.Has(Slice) }
 
 // Renumber adds offsets to the counters in a copy of the inspected payload.
 func (i Info) Renumber(payload []byte, picture uint16, base uint8) {
@@ -66,53 +64,3 @@ func (i *Info) Relabel(payload []byte, picture uint16, temporal uint8) {
 
 // Numbered reports whether the payload has a 15-bit picture id.
 func (i Info) Numbered() bool { return i.pictureAt > 0 }
-
-// The bits of a VP8 payload descriptor (RFC 7741 section 4.2), and of the frame after it.
-const (
-	extended, start, partition                 = 0x80, 0x10, 0x07
-	hasPicture, hasBase, hasTemporal, hasKeyID = 0x80, 0x40, 0x20, 0x10
-	longPicture, layerSync, interframe         = 0x80, 0x20, 0x01
-)
-
-func inspectVP8(payload []byte) Info {
-	// The longest descriptor, and the frame's first byte.
-	var b [7]byte
-	copy(b[:], payload)
-	info := Info{Start: b[0]&(start|partition) == start}
-	at := uint8(1)
-	if b[0]&extended != 0 {
-		at++
-		if b[1]&hasPicture != 0 {
-			if b[at]&longPicture != 0 {
-				info.pictureAt, info.Picture = at, binary.BigEndian.Uint16(b[at:])&PictureMask
-				at++
-			}
-			at++
-		}
-		if b[1]&hasBase != 0 {
-			info.baseAt, info.Base = at, b[at]
-			at++
-		}
-		if b[1]&hasTemporal != 0 {
-			info.temporalAt, info.Temporal, info.Sync = at, b[at]>>6, b[at]&layerSync != 0
-		}
-		if b[1]&(hasTemporal|hasKeyID) != 0 {
-			at++
-		}
-	}
-	if int(at) >= len(payload) {
-		return Info{}
-	}
-	info.Key = info.Start && b[at]&interframe == 0
-	return info
-}
-
-// Widen appends a VP8 payload to dst with its 7-bit picture id made 15 bits long, which is what
-// Renumber needs. It returns any other payload as it is.
-func Widen(dst, payload []byte) []byte {
-	const at = 2
-	if len(payload) <= at || payload[0]&extended == 0 || payload[1]&hasPicture == 0 || payload[at]&longPicture != 0 {
-		return payload
-	}
-	return append(append(append(dst, payload[:at]...), longPicture), payload[at:]...)
-}

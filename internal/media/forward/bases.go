@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/proto/logpb"
-	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // A slot's TL0PICIDX must move forward across a crash. libwebrtc remembers the last 50, and takes a base-layer frame
@@ -76,7 +75,7 @@ func (r *Room) DoubtBases() {
 		}
 		news := false
 		for s := range m.slots.video() {
-			if s.track != nil && s.track.info.Codec == signalpb.Codec_CODEC_VP8 && !s.unconfirmed() {
+			if s.track != nil && s.track.format.Numbered && !s.unconfirmed() {
 				s.doubted = s.indexes.Reserve() != s.indexes.SSRC()
 				s.stop()
 				news = news || s.doubted

@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/index"
-	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // A publisher still has the packets that it sent to a failed worker. The successor asks for them in its
@@ -86,7 +85,7 @@ type fetcher struct {
 func (l *layer) fetchable() bool {
 	t := l.track
 	return t.publisher.resumes && //mutant:fetch-only-if-safe
-		(t.audio() || t.info.Codec == signalpb.Codec_CODEC_VP8 && t.resendsSafely())
+		(t.audio() || t.format.Numbered && t.resendsSafely())
 }
 
 // openingNow returns what the log should say may be fetched of the stream.

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"strings"
 	"time"
-
-	"github.com/lanternwork/lantern/internal/media/codec"
 )
 
 // Flaws are the mistakes in an encoder's settings that keep viewers from playing its media.
@@ -27,10 +25,10 @@ func (f Flaws) String() string {
 	return strings.Join(all, " ")
 }
 
-// noteBFrame takes an H.264 packet before its timestamp is repaired. A B slice does harm only if its picture is sent out of order.
+// noteBFrame takes a packet before its timestamp is repaired. A B slice does harm only if its picture is sent out of order.
 func (l *layer) noteBFrame(p *Packet) {
 	t := &l.timeline
-	if t.index != 0 && p.Index > t.index && int32(p.Timestamp+t.shift.timestamp-t.newest.timestamp) < 0 && codec.BeginsBFrame(p.Payload) {
+	if t.index != 0 && p.Index > t.index && int32(p.Timestamp+t.shift.timestamp-t.newest.timestamp) < 0 && l.track.format.MayReorder(p.Payload) {
 		l.track.publisher.quality.Flaws.BFrames = true
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -98,7 +97,7 @@ func (r *Room) TakePrecopy(state *clusterpb.HandoffState, now time.Duration) {
 			kept := Packet{
 				Track: from.Track, Layer: l.number, Run: l.run, Index: p.Index,
 				Timestamp: p.Timestamp, Captured: time.Duration(p.Captured), Marker: p.Marker, Payload: p.Payload, Orientation: uint8(p.Orientation),
-				info: codec.Inspect(l.track.info.Codec, p.Payload),
+				info: l.track.format.Inspect(p.Payload),
 			}
 			if p.ParameterSets != nil {
 				kept.parameterSets = &p.ParameterSets

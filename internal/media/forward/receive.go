@@ -8,10 +8,8 @@ import (
 	"github.com/pion/rtp"
 
 	"github.com/lanternwork/lantern/internal/media"
-	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/index"
-	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 const (
@@ -276,20 +274,16 @@ func (l *layer) retransmitted(p *Packet, now time.Duration) {
 func (l *layer) admit(p *Packet, now time.Duration) {
 	t := l.track
 	p.Track, p.Layer, p.Run = t.info.Id, l.number, l.run
-	if t.info.Codec == signalpb.Codec_CODEC_VP8 {
-		p.Payload = codec.Widen(t.room.scratch.widened[:0], p.Payload)
-	}
-	if t.info.Codec == signalpb.Codec_CODEC_H264 {
-		l.noteBFrame(p)
-	}
+	p.Payload = t.format.Normalize(t.room.scratch.widened[:0], p.Payload)
+	l.noteBFrame(p)
 	p.fetched = l.continued && l.wentElsewhere(p, now)
 	p.played = p.fetched || l.key == 0 && !t.audio() && l.predatesTurn(p, now) //mutant:entry-is-news
-	p.info = codec.Inspect(t.info.Codec, p.Payload)
+	p.info = t.format.Inspect(p.Payload)
 	if !l.order(p, now) {
 		return
 	}
 	l.noteOrigin(p)
-	if t.info.Codec == signalpb.Codec_CODEC_H264 {
+	if t.format.HasParameterSets {
 		l.noteParameterSets(p)
 	}
 	p.Captured = l.clock.captured(p.Timestamp, t.rate, p.Index >= l.next && len(p.Payload) > 0, now)

@@ -5,7 +5,6 @@ import (
 
 	"github.com/pion/rtp"
 
-	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/index"
 )
 
@@ -72,8 +71,7 @@ func (u *uplink) replayed(in *inbound, header *rtp.Header, index uint64, payload
 	var due time.Duration
 	var key bool
 	if logged {
-		info := codec.Inspect(in.layer.track.info.Codec, payload)
-		due, key = now-in.lateBy(header.Timestamp, now), info.Key || info.Units.Has(codec.SPS)
+		due, key = now-in.lateBy(header.Timestamp, now), in.layer.track.format.Inspect(payload).OpensKeyframe()
 	}
 	// Whatever was sent before a packet that this owner has accepted went to an earlier one.
 	// Video that is no older than that packet was only overtaken, by another layer's.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media"
+	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/index"
-	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // The first two bytes of an RTP header (RFC 3550 section 5.1).
@@ -137,13 +137,7 @@ func (g *segment) appendPacket(m *Member, payloadType uint8, p *Packet, prefix [
 // on its media stream, which must then not be open.
 func (s *slot) pad(rtx bool, size uint8, now time.Duration) bool {
 	m := s.member
-	kind := signalpb.Codec_CODEC_VP8
-	if s.rate == audioRate {
-		kind = signalpb.Codec_CODEC_OPUS
-	} else if m.transport.Vp8PayloadType == 0 || s.track != nil && s.track.info.Codec == signalpb.Codec_CODEC_H264 {
-		kind = signalpb.Codec_CODEC_H264
-	}
-	payloadType, rtxType := media.PayloadTypes(m.transport, kind)
+	payloadType, rtxType := s.paddingTypes()
 	stream, next := s.indexes.Media(), s.nextIndex()
 	if rtx {
 		payloadType, stream, next = rtxType, s.indexes.RTX(), s.indexes.RTX().Next()
@@ -152,6 +146,21 @@ func (s *slot) pad(rtx bool, size uint8, now time.Duration) bool {
 		return false
 	}
 	return s.transmit(stream, next, appendPadding(m.out.header(payloadType, s.timestamp, 0), size), now)
+}
+
+// paddingTypes returns the payload types of the slot's track, or else of any codec that it could show.
+func (s *slot) paddingTypes() (payloadType, rtx uint8) {
+	transport := s.member.transport
+	if s.rate == audioRate {
+		return uint8(transport.OpusPayloadType), 0
+	}
+	if s.track != nil {
+		payloadType, rtx = media.PayloadTypes(transport, s.track.info.Codec)
+	}
+	for i := 0; payloadType == 0 && i < len(codec.Video); i++ {
+		payloadType, rtx = media.PayloadTypes(transport, codec.Video[i])
+	}
+	return payloadType, rtx
 }
 
 func appendPadding(packet []byte, size uint8) []byte {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/index"
-	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 const (
@@ -303,8 +302,7 @@ func (s *slot) advance(p *Packet, now time.Duration) {
 		g = s.split()
 		g.temporal = temporal
 	}
-	// A browser must count H.264's padding to see that no picture is missing, and Chromium loses count in a burst.
-	if p.info.Temporal > g.temporal || len(p.Payload) == 0 && g.layer.track.info.Codec == signalpb.Codec_CODEC_H264 {
+	if p.info.Temporal > g.temporal || len(p.Payload) == 0 && g.layer.track.format.DropsPadding {
 		if p.info.Numbered() && p.Timestamp != s.skippedStamp {
 			s.skipped, s.skippedStamp, s.thinned = s.skipped+1, p.Timestamp, true
 		}

@@ -51,7 +51,7 @@ func (ss *slots) add(m *Member, logged []*logpb.Slot, added []signalpb.SlotKind)
 		default:
 			ss.pinned = append(ss.pinned, s)
 		}
-		if s.rate == audioRate || m.transport.Vp8RtxPayloadType == 0 && m.transport.H264RtxPayloadType == 0 && !m.transport.GatewayDtls {
+		if s.rate == audioRate || !media.TakesRTX(m.transport) && !m.transport.GatewayDtls {
 			s.indexes.DisableRTX()
 		}
 		if i >= index.FirstAudio+media.TalkerSlots(m.transport) && i < index.FirstVideo {

@@ -109,8 +109,7 @@ func (all *sources) bindAll() {
 // attaches until its first receiver report (RFC 8843, RFC 8852).
 func (all *sources) readLabels(in *inbound, header *rtp.Header) {
 	t := all.member.transport
-	payloadType := uint32(header.PayloadType)
-	rtx := payloadType != 0 && (payloadType == t.Vp8RtxPayloadType || payloadType == t.H264RtxPayloadType)
+	rtx := media.IsRTX(t, header.PayloadType)
 	mid, rid := extension(header, t.MidExtension), extension(header, t.RidExtension)
 	if repaired := extension(header, t.RepairedRidExtension); rtx && len(repaired) > 0 {
 		rid = repaired

@@ -221,11 +221,8 @@ func (t *timeline) insert(p *Packet, before, after neighbour) {
 	p.set(id)
 }
 
-// endsFrame reports that the next packet with a payload begins another frame. Some
-// senders mark an H.264 parameter set, though its picture follows with its timestamp.
-func (p *Packet) endsFrame() bool {
-	return p.Marker && (p.info.Units == 0 || p.info.Units.Has(codec.Slice))
-}
+// endsFrame reports that the next packet with a payload begins another frame.
+func (p *Packet) endsFrame() bool { return p.Marker && p.info.MayEndFrame() }
 
 func (p *Packet) frame() frameID { return frameID{p.Timestamp, p.info.Picture, p.info.Temporal} }
 

@@ -87,11 +87,13 @@ type track struct {
 	behind time.Duration
 	// awaited is since when slots have waited without a break, looked when a Tick last saw to them, and lookAfter how soon another need.
 	awaited, looked, lookAfter time.Duration
+
+	format codec.Format
 }
 
 func newTrack(r *Room, info *signalpb.Track) *track {
-	t := &track{room: r, info: info, rate: videoRate, muted: info.Muted}
-	if t.audio() {
+	t := &track{room: r, info: info, format: codec.FormatOf(info.Codec), rate: videoRate, muted: info.Muted}
+	if t.format.Audio {
 		t.rate = audioRate
 	}
 	for number := range info.Layers {
@@ -100,7 +102,7 @@ func newTrack(r *Room, info *signalpb.Track) *track {
 	return t
 }
 
-func (t *track) audio() bool { return t.info.Codec == signalpb.Codec_CODEC_OPUS }
+func (t *track) audio() bool { return t.rate == audioRate }
 
 // wait has the next Tick look at the track's slots, even if no packet comes.
 func (t *track) wait() {

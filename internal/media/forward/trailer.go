@@ -2,9 +2,6 @@ package forward
 
 import (
 	"encoding/binary"
-
-	"github.com/lanternwork/lantern/internal/media/codec"
-	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 const (
@@ -16,9 +13,7 @@ const (
 // appendTrailer repeats the epoch and the track at the end of a video frame's last packet, whose payload begins
 // at an offset. Safari before 26 hides a video frame's CSRCs from the page, whose epoch gate needs them.
 func (m *Member) appendTrailer(packet []byte, payload int, t *track) []byte {
-	if t.info.Codec == signalpb.Codec_CODEC_H264 {
-		codec.GrowLastUnit(packet[payload:], trailerSize)
-	}
+	t.format.Grow(packet[payload:], trailerSize)
 	packet = binary.BigEndian.AppendUint32(packet, m.room.epoch)
 	packet = binary.BigEndian.AppendUint32(packet, t.info.Id)
 	return append(packet, trailerMagic...)
