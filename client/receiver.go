@@ -37,7 +37,7 @@ type receiver struct {
 	lastSSRC   uint32
 
 	feedbackAt, nackAt, reportAt, pauseAt time.Duration
-	presenceShown, askAgainAt             time.Duration
+	presenceShown, askAgainAt, stuckAt    time.Duration
 
 	// These belong to the turn. The second goes first, if it is marked as Recovered.
 	packet, recovered Packet

@@ -41,6 +41,23 @@ func TestResumedVideoIsPlayedOnlyIfItFollowsOn(t *testing.T) {
 	}
 }
 
+// A screen's next frame can be a second away.
+func TestAResumedFrameThatCannotBeDecodedBringsARequestThoughNoPacketFollows(t *testing.T) {
+	for picture, requests := range map[uint16]uint64{2: 1, 3: 2} { // The jump itself brings one.
+		inCall(t, func(r *rig) {
+			r.timestamp, r.tag = 3000, media.VideoTag(1, 5, 0)
+			r.arrive(r.video(1, 1, 1, "Ka."))
+			r.attach(2, false)
+			r.timestamp, r.tag = 3000*uint32(picture), r.tag|media.Resumed
+			r.arrive(r.video(2, 3000, picture, "Db."))
+			time.Sleep(keyframePatience + 10*time.Millisecond)
+			if got := r.Stats().KeyframeRequests; got != requests {
+				r.t.Errorf("picture %d brought %d requests for a keyframe", picture, got)
+			}
+		})
+	}
+}
+
 func TestResumedSoundIsHeardOnce(t *testing.T) {
 	inCall(t, func(r *rig) {
 		send := func(epoch uint64, ssrc, offset uint32, resumed media.Tag, frames ...uint32) {

@@ -29,6 +29,9 @@ func (r *receiver) tick(now time.Duration) {
 	if alarm.due(&r.askAgainAt, now) {
 		r.askForDropped()
 	}
+	if alarm.due(&r.stuckAt, now) {
+		r.askForStuck(now)
+	}
 	arrivals, nacks, reports := alarm.due(&r.feedbackAt, now), alarm.due(&r.nackAt, now), alarm.due(&r.reportAt, now)
 	if !arrivals && !nacks && !reports {
 		return

@@ -31,6 +31,8 @@ type slot struct {
 	clock  captureClock
 	// broken says that a picture could not be decrypted since the last keyframe.
 	broken atomic.Bool
+	// keyframeDue is when a tick is to ask for a keyframe, or 0.
+	keyframeDue atomic.Int64
 
 	frames *assembler // made at the first packet; belongs to the turn
 	sound  playhead   // belongs to the turn
@@ -68,6 +70,35 @@ func (s *slot) deliver(p *Packet, now time.Duration) {
 		c.mu.Lock()
 		s.r.requestKeyframe(p.SSRC)
 		c.mu.Unlock()
+	}
+	s.watchForKeyframe(now)
+}
+
+// watchForKeyframe has a tick ask for a keyframe that a jump has made necessary, if no packet comes to do that. A screen's next can be a second away.
+func (s *slot) watchForKeyframe(now time.Duration) {
+	if a := s.frames; !a.jumped || a.waiting == 0 {
+		if s.keyframeDue.Load() != 0 {
+			s.keyframeDue.Store(0)
+		}
+		return
+	}
+	if c, due := s.r.t.c, now+keyframePatience; s.keyframeDue.Swap(int64(due)) == 0 {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.alarm.setBy(&s.r.stuckAt, due)
+	}
+}
+
+// askForStuck asks for the keyframes that watchForKeyframe has found to be due.
+func (r *receiver) askForStuck(now time.Duration) {
+	for _, s := range r.slots {
+		switch due := time.Duration(s.keyframeDue.Load()); {
+		case due == 0:
+		case now < due:
+			r.t.c.alarm.setBy(&r.stuckAt, due)
+		case s.keyframeDue.CompareAndSwap(int64(due), 0):
+			r.requestKeyframe(s.newest)
+		}
 	}
 }
 

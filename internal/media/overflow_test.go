@@ -40,16 +40,21 @@ func (u *uplinkPacer) release(now time.Duration, send func(*rtp.Packet)) {
 }
 
 func TestAFallingUplinkStopsNoTileForLong(t *testing.T) {
-	linktest.EachSeed(t, seeds, func(t *testing.T, seed uint64) { narrowUplink(t, seed, 200*ms) })
+	linktest.EachSeed(t, seeds, func(t *testing.T, seed uint64) { narrowUplink(t, seed, 200*ms, 2*time.Second) })
 }
 
 // The keyframe waits behind what the publisher sent before its estimate fell.
 func TestAFallingUplinkWithADeepQueueStopsNoTileForLong(t *testing.T) {
 	knownbug.Expect(t, "a tile had no usable frame for")
-	narrowUplink(t, 1, 500*ms)
+	narrowUplink(t, 1, 500*ms, 2*time.Second)
 }
 
-func narrowUplink(t *testing.T, seed uint64, queue time.Duration) {
+// A viewer's own request during the overflow would put more keyframes into that queue.
+func TestAFallingUplinkWithADeepQueueCostsOneKeyframe(t *testing.T) {
+	narrowUplink(t, 1, 500*ms, 2700*ms)
+}
+
+func narrowUplink(t *testing.T, seed uint64, queue, limit time.Duration) {
 	const step = 50 * ms
 	c := newCall(seed)
 	v, p := c.join(0), c.join(0).publish(false, false)
@@ -69,7 +74,7 @@ func narrowUplink(t *testing.T, seed uint64, queue time.Duration) {
 			gap = 0
 		}
 	}
-	if longest > 2*time.Second {
+	if longest > limit {
 		t.Errorf("a tile had no usable frame for %v", longest)
 	}
 }

@@ -10,8 +10,10 @@ import (
 	"github.com/pion/rtp"
 
 	"github.com/lanternwork/lantern/internal/knownbug"
+	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/media/linktest"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -290,5 +292,49 @@ func TestAPageThatACrashHasCutIsShownWithinTwoSeconds(t *testing.T) {
 	c.handOff(false)
 	if took := readingTimes(c, v, 1)[0]; took > 2*time.Second {
 		t.Errorf("the page took %v", took)
+	}
+}
+
+// Nothing may follow a screen's frame for a second, so no hole shows that its end is lost.
+func TestTheLostEndOfAScreensFrameIsAskedFor(t *testing.T) {
+	s := newStudio(t)
+	presenter, viewer := s.join(0), s.join(0)
+	screen := presenter.publishFrom(signalpb.Source_SOURCE_SCREEN, vp8Camera)
+	viewer.watch(0, screen)
+	var asked []uint16
+	presenter.onControl = func(p feedback.Packet) {
+		if p.Kind() == feedback.Nack {
+			asked = slices.AppendSeq(asked, p.Nacked())
+		}
+	}
+	header := rtp.Header{Timestamp: s.ticks(90)}
+	presenter.send(screen.next(header, vp8Packet(true, true, 1, 0, 100)))
+	s.wait(100 * ms)
+	if !slices.Equal(asked, []uint16{2}) {
+		t.Fatalf("the presenter was asked for %v", asked)
+	}
+	repairs := &feed{guest: presenter, ssrc: screen.ssrc + 1, payloadType: vp8 + 1}
+	header.Marker = true
+	presenter.send(repairs.next(header, append([]byte{0, 2}, vp8Packet(false, false, 1, 0, 100)...)))
+	s.wait(time.Second)
+	if got := viewer.from(screen); len(got) != 2 || !got[1].Marker || len(asked) != 1 {
+		t.Errorf("the viewer has %d packets, after requests for %v", len(got), asked)
+	}
+}
+
+func TestOnlyALossyViewerGetsTheEndOfAScreensFrameTwice(t *testing.T) {
+	s := newStudio(t)
+	screen, clean, lossy := s.join(0).publishFrom(signalpb.Source_SOURCE_SCREEN, vp8Camera), s.join(0), s.join(0)
+	clean.watch(0, screen)
+	lossy.watch(0, screen)
+	s.drainWith(func(state *clusterpb.HandoffState) { state.Members[2].LossyUntil = int64(s.now + time.Minute) })
+	header := rtp.Header{Timestamp: s.ticks(90)}
+	screen.send(screen.next(header, vp8Packet(true, true, 1, 0, 100)))
+	header.Marker = true
+	screen.send(screen.next(header, vp8Packet(false, false, 1, 0, 100)))
+	s.wait(20 * ms)
+	repairs := index.InitialSSRC(index.FirstVideo) + 1
+	if got := lossy.got[repairs]; clean.got[repairs] != nil || got == nil || len(got.ordered()) != 1 || !got.ordered()[0].Marker {
+		t.Errorf("the clean viewer got the repairs %v, and the lossy one %v", clean.got[repairs], got)
 	}
 }

@@ -44,6 +44,9 @@ func (l *layer) requestKeyframe(urgent bool, now time.Duration) {
 	if l.in == nil || !m.live || l.track.muted || l.asks > 0 && m.room.swamped {
 		return
 	}
+	if now < l.track.overflow.until { // It would be lost too, or lengthen the queue.
+		return
+	}
 	spacing, retry := calmSpacing, m.roundTrip+answerTime
 	if urgent {
 		spacing = urgentSpacing

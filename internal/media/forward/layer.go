@@ -88,6 +88,8 @@ type upstream struct {
 	// asks counts keyframe requests since the last keyframe, from askedSince.
 	asks       int
 	askedSince time.Duration
+	// tailAsked is when the end of a screen's frame was last asked for.
+	tailAsked time.Duration
 	// reachDue is when packets before the first may be asked for, or 0 for never, and reach how many were.
 	reachDue time.Duration
 	reach    uint64

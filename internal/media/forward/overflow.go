@@ -58,14 +58,12 @@ func (t *track) lacksTooMuch(now time.Duration) bool {
 	return undisturbed && t.keysOnRequest() && packets >= overflowPackets && runs >= overflowRuns
 }
 
-// replaceForsaken asks for a keyframe until one has followed the holes that were given up. One during the overflow would be lost too.
+// replaceForsaken asks for a keyframe until one has followed the holes that were given up.
 func (l *layer) replaceForsaken(now time.Duration) {
 	t := l.track
 	if l.key >= l.forsaken || now-l.heard > layerTimeout {
 		return
 	}
 	t.publisher.wake(now)
-	if now >= t.overflow.until {
-		l.requestKeyframe(true, now)
-	}
+	l.requestKeyframe(true, now)
 }

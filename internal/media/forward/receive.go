@@ -261,7 +261,8 @@ func (l *layer) retransmitted(p *Packet, now time.Duration) {
 	switch t := l.track; {
 	case l.in != nil && l.in.fetching(now) && (l.continued || !l.in.fetch.continued):
 		l.takeFetched(sequence, p, now)
-	case l.next == 0 || p.Index+l.reach < l.first || p.Index >= l.next || l.at(p.Index) != nil:
+	case l.next == 0 || p.Index+l.reach < l.first || l.at(p.Index) != nil:
+	case p.Index > l.next || p.Index == l.next && !l.lacksTail(now):
 	case p.Index < l.first && l.clock.captured(p.Timestamp+l.timeline.shift.timestamp, t.rate, false, now) < t.room.started:
 		// It went to an earlier owner, where it may have been muted, or shown long ago.
 		l.losses.Observe(p.Index, now)
@@ -294,6 +295,8 @@ func (l *layer) admit(p *Packet, now time.Duration) {
 		l.losses.Observe(p.Index, now)
 		if l.losses.Missing() > 0 {
 			t.publisher.wake(now)
+		} else if t.screen() && !p.Marker {
+			t.publisher.wake(now + pacerPause)
 		}
 		if l.next != 0 && p.Index >= l.next {
 			l.watchUplink(p, now)
@@ -318,6 +321,7 @@ func (u *uplink) repair(now time.Duration) {
 	for _, t := range m.sources.tracks {
 		for _, l := range t.layers {
 			l.replaceForsaken(now)
+			l.askForTail(now)
 			if l.losses.Missing() == 0 || !t.resendsSafely() {
 				continue
 			}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -73,6 +74,35 @@ func (l *layer) tooLate(p *Packet) bool {
 // repeatTail shows the viewer of a still screen where its stream ends. It could not know to ask for the last packets.
 func (s *slot) repeatTail(now time.Duration) {
 	if idle := now - s.stamped; s.watching() && s.track.screen() && s.playing() != nil && idle > tailWait && idle < tailSpan {
+		s.resend(uint16(s.indexes.Media().Next()-1), now)
+	}
+}
+
+// lacksTail reports that a local publisher has yet to send the end of a screen's frame, or that it was lost.
+func (l *layer) lacksTail(now time.Duration) bool {
+	return l.track.screen() && l.next != 0 && l.timeline.index+1 == l.next && !l.timeline.ended && now-l.heard < eagerSpan
+}
+
+// askForTail asks for the packet after the newest, once a screen has fallen silent in the midst of a frame. No later one may come to show the hole.
+func (l *layer) askForTail(now time.Duration) {
+	m := l.track.publisher
+	if !l.lacksTail(now) || !l.track.resendsSafely() {
+		return
+	}
+	due := max(l.heard+pacerPause, l.tailAsked+m.roundTrip+pacerPause)
+	if now < due {
+		m.wake(due)
+		return
+	}
+	l.tailAsked = now
+	m.wake(now + m.roundTrip + pacerPause)
+	m.out.sendControl(feedback.AppendNackRange(m.out.path.Buffer(), 0, l.in.ssrc, uint16(l.next), 1))
+}
+
+// doubleTail sends the end of a screen's frame twice to a viewer who loses packets. Nothing else may follow for a second,
+// and a crash in that time would cost her a keyframe.
+func (s *slot) doubleTail(l *layer, p *Packet, now time.Duration) {
+	if l.track.screen() && p.Marker && p.Index+1 == l.next && s.open && s.member.downlink.needsRedundancy(now) {
 		s.resend(uint16(s.indexes.Media().Next()-1), now)
 	}
 }

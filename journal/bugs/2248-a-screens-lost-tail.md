@@ -1,0 +1,24 @@
+# 2248. One packet that was lost before a crash cost a screen 3 to 4 s
+
+**Found by** a model that played 30 rooms with a shared screen, 2% loss and three kills. The gap's p99 was 2.1 to 4.0 s.
+
+**Cause.** A screen's frames can be a second apart, so nothing shows that the last packet of one is lost. The loss then stayed unrepaired for most of that second, on either leg.
+A successor cannot repair it, so the viewer needs a keyframe. She found that out at the next frame, asked at the one after, and got it with the third.
+
+| Change, added in this order | The worst kill's p99 in each run, ms |
+| --- | --- |
+| None | 2,368; 2,507; 3,195 |
+| The Go client asks after 200 ms, even if no packet follows, as the SDK already did | 2,753 for the first kill, so no gain alone |
+| A viewer who loses packets gets the end of each frame twice | 2,011; 1,562; 2,294 |
+| The worker asks the presenter for the next packet, once she has been silent for 60 ms in the midst of a frame | 1,471; 2,523; 1,466 |
+
+A run has three kills, and was made on four cores of a busy machine. **The bug is narrowed, and still open:** about one run in three is still over 2 s, and those were not traced.
+One loss on a presenter's uplink reaches nine viewers, which is over 1% of a kill's people.
+
+**Tried and left out.** Fetching a screen from 900 ms before the crash, in place of 400, gave 1,446, 2,114 and 1,462 ms. That is no clear gain, and it widens what can be replayed. Sending a screen's request for a keyframe twice, since a lost one is repeated only after a second, gave 1,417, 1,511, 2,406 and 2,384.
+
+**Weighed.** The successor could ask for a keyframe whenever a viewer is lossy, as it does for cameras. But a dense page takes up to 2 s to send, and would hold everybody else up.
+
+**Cost.** One packet for each frame, toward lossy viewers. A presenter whose pacer pauses within a frame gets a NACK for a packet that she has yet to send, and ignores it.
+
+**Tests.** `TestAResumedFrameThatCannotBeDecodedBringsARequestThoughNoPacketFollows`, `TestOnlyALossyViewerGetsTheEndOfAScreensFrameTwice` and `TestTheLostEndOfAScreensFrameIsAskedFor`.
