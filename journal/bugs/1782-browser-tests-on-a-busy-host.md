@@ -21,3 +21,13 @@ Firefox then took 0.2 to 0.4 s to negotiate. A long stall in any of these steps 
 **Chromium's estimate stuck in all three runs,** at 449, 1,291 and 455 kbit/s. It rose by about 8% a second for 6 s, and then stood still for the remaining 19 s.
 Our guess is that stalls spoil its first probes, and that the test's camera, at five frames a second, sends too little to raise the estimate afterwards. We did not check that, or whether a real camera is affected.
 This is open, and has no marked test.
+
+## The stuck estimate, traced
+
+The guess about five frames a second was wrong: a busy camera at 30 stuck too, at 578 kbit/s. With 30% of each core taken in bursts of about 100 ms, we logged the estimate and each layer's target every 2 s.
+
+The test has no viewer, so after about 5 s the worker tells the publisher to stop its upper layers. Chromium then sends 125 kbit/s, and has no reason to raise its estimate.
+So the test passes only if the browser's first probes get through, and a stall in that moment spoils them. That happened in 3 of 7 runs.
+
+People are not affected for long. When a viewer then asked for the top layer, the estimate rose in all 7 runs of another series: at once by a new probe in 5, and by about 9% a second in 2.
+We left the test as it is. With a viewer it would also pass if a worker always spoiled the first probes.
