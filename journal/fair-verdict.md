@@ -26,6 +26,11 @@ The tests had grown three excuses of their own: a standstill of the whole machin
 
 `TestOnlyHerOwnPathAndCoresAreDiscounted` has a planted case on each side of each rule.
 
+**A void run hid broken builds.** A model that had not written the rule planted four defects: a drain's successor 260 ms late, a loop that burns 260 ms, a takeover 2.2 s late, and reused indexes.
+All four failed on quiet cores. Under noise the discount was right, with 0 judged violations for the sound build and 59 to 74 for the first two. But one stall of 300 ms in a short run is over 2%, so all of those runs were void alike.
+A violation now fails a noisy run too if the most generous reading of the controls leaves it standing: all cores' stops together, and a second of grace after a long one.
+With 3 to 29% of the time discounted, the first two defects then failed 5 of 6 runs, and the sound build none of 3. The sixth was void, and listed its 23 slow drains.
+
 **People without media** could not be bystanders, since their moves for balance were not judged. Each such move now has a gap, as in a drain.
 
 ## What it does not cover

@@ -31,3 +31,8 @@ So the test passes only if the browser's first probes get through, and a stall i
 
 People are not affected for long. When a viewer then asked for the top layer, the estimate rose in all 7 runs of another series: at once by a new probe in 5, and by about 9% a second in 2.
 We left the test as it is. With a viewer it would also pass if a worker always spoiled the first probes.
+
+## The standbys' call, under stolen cores
+
+With 30% of each core taken in bursts of 75 to 225 ms, and compilers beside it, one of ten tests in two runs failed: "standbys are replaced without the loss of a packet" lost 9.
+Its workers stood still for up to 222 ms again and again, and the room was drained in the middle of the test. That test counts on a quiet machine. The failure of all five did not return.

@@ -24,8 +24,14 @@ func (t *trial) judgeGaps(p *Participant, gaps []gap) {
 		if fault == noFault && g.To >= t.measured.From {
 			calm = max(calm, g.length)
 		}
-		if t.owed(g) >= limit && g.length > worst[fault].length {
+		if t.owed(g) < limit {
+			continue
+		}
+		if g.length > worst[fault].length {
 			worst[fault] = g
+		}
+		if t.surelyOwed(g) >= limit {
+			t.summary.Sure++
 		}
 	}
 	if calm > 0 {

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -16,6 +17,8 @@ const (
 	// A run says nothing of limits on time if over noisyShare of the people's time was discounted,
 	// or if over excusedDrains of those who were drained kept their limit only by that.
 	noisyShare, excusedDrains = 0.02, 0.1
+	// After a stop of longStop a worker drops what it has queued. For afterStop, more than that stop's own time may be its doing.
+	longStop, afterStop = 300 * time.Millisecond, time.Second
 )
 
 // Lateness is what the controls measured, as it concerns the people of one host.
@@ -108,6 +111,44 @@ func (t *trial) owed(g gap, excused ...Span) time.Duration {
 	return g.length - t.discount(g.Span, excused...)
 }
 
+// anywhere returns the times in a span at which any control of these people or of any worker was late.
+func (l Lateness) anywhere(s Span) []Span {
+	var all []Span
+	for _, stops := range l.Clients {
+		all = append(all, around(stops, s)...)
+	}
+	for _, w := range l.Workers {
+		for _, stops := range append(Cores{w.Path}, w.Cores...) {
+			all = append(all, around(stops, s)...)
+		}
+	}
+	return all
+}
+
+// surelyOwed is the part of a gap that no reading of the controls can put down to the machines. It decides a noisy run.
+func (t *trial) surelyOwed(g gap, excused ...Span) time.Duration {
+	if g.length < noticeableGap {
+		return 0
+	}
+	stops := t.timeline.Late.anywhere(Span{g.From - afterStop, g.To})
+	long := slices.ContainsFunc(stops, func(s Span) bool { return s.length() >= longStop })
+	if long || g.paused && len(stops) > 0 {
+		return 0
+	}
+	return g.length - g.overlap(union(slices.Concat(stops, excused, cut(t.stalls, g.Span)))...)
+}
+
+// countSure adds the violations other than gaps near which no control was late.
+func (s *Summary) countSure(late Lateness, start time.Duration) {
+	others := slices.Concat(s.Findings.Examples[RefusedWithQuorum], s.Findings.Examples[RequestUnanswered], s.Findings.Examples[CallDropped])
+	for _, v := range slices.AppendSeq(others, maps.Values(s.Misjudged)) {
+		at := start + time.Duration(v.AtMs*float64(time.Millisecond))
+		if len(late.anywhere(Span{at - aftermath, at + afterStop})) == 0 {
+			s.Sure++
+		}
+	}
+}
+
 // stoppedBefore returns the stop of a worker's core that explains a verdict on it, if there is one.
 func (t *trial) stoppedBefore(worker string, verdict time.Duration) (stop Span, found bool) {
 	late := t.timeline.Late
@@ -137,8 +178,8 @@ func (t *trial) countNoise(p *Participant) {
 	t.summary.Discounted += present.overlap(union(discounted)...)
 }
 
-// weighNoise decides whether the machines left anything to judge limits on time by.
-func (r *Report) weighNoise(timeline Timeline) {
+// weighNoise decides whether the machines left anything to judge limits on time by. A violation that is sure fails even a noisy run.
+func (r *Report) weighNoise(timeline Timeline, sure bool) {
 	var drained int
 	for i, f := range timeline.Faults {
 		if f.Do.Planned() {
@@ -154,9 +195,22 @@ func (r *Report) weighNoise(timeline Timeline) {
 	default:
 		return
 	}
+	if sure {
+		return
+	}
 	for _, kind := range Kinds {
 		if !kind.safety() && r.RawViolations[kind]+r.Violations[kind] > 0 {
 			r.Unjudged = append(r.Unjudged, kind)
 		}
 	}
+}
+
+// surelyBroken reports whether some limit on time was missed whatever the machines did.
+func (s *Summary) surelyBroken(all *GroupSummary, timeline Timeline) bool {
+	for i, f := range timeline.Faults {
+		if f.failure() && all.fault(i).Histograms[surelyOwedGap].quantile(0.99) > recoveryLimit {
+			return true
+		}
+	}
+	return s.Sure > 0
 }

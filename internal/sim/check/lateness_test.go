@@ -26,6 +26,13 @@ func failedAfterStop(s *stage, stop, gap time.Duration) {
 	freeze(s, gap)
 }
 
+// noise has the generator's core stand still for 2 s, and is followed by a calm.
+func noise(s *stage, calm time.Duration) {
+	s.timeline.Late.Clients = check.Cores{s.ahead(0, 2*time.Second)}
+	s.now, s.key = s.now+2*time.Second, true
+	s.play(calm)
+}
+
 func TestOnlyHerOwnPathAndCoresAreDiscounted(t *testing.T) {
 	const gap, needless = check.UnexplainedGap, check.NeedlessMove
 	for name, c := range map[string]struct {
@@ -77,6 +84,32 @@ func TestOnlyHerOwnPathAndCoresAreDiscounted(t *testing.T) {
 		"the machine takes over 2% of the time": {gap, 0, 1, 3, func(s *stage) {
 			s.timeline.Late.Clients = check.Cores{s.ahead(0, 2*time.Second)}
 			freeze(s, 2*time.Second)
+		}},
+		"and a gap comes long after that": {gap, 1, 1, 1, func(s *stage) {
+			noise(s, 2*time.Second)
+			freeze(s, 400*ms)
+		}},
+		"or just after it": {gap, 1, 1, 3, func(s *stage) {
+			noise(s, 500*ms)
+			freeze(s, 400*ms)
+		}},
+		"or outlasts a short stop": {gap, 1, 1, 1, func(s *stage) {
+			noise(s, 2*time.Second)
+			s.timeline.Late.Clients = append(s.timeline.Late.Clients, s.ahead(0, 100*ms))
+			freeze(s, 400*ms)
+		}},
+		"or the stops of three cores in turn": {gap, 1, 1, 3, func(s *stage) {
+			noise(s, 2*time.Second)
+			s.timeline.Late.Clients = append(s.timeline.Late.Clients, s.ahead(0, 100*ms), s.ahead(100*ms, 100*ms), s.ahead(200*ms, 100*ms))
+			freeze(s, 400*ms)
+		}},
+		"or a slow recovery does": {check.SlowRecovery, 1, 1, 1, func(s *stage) {
+			noise(s, 2*time.Second)
+			s.crash("w2", 2100*ms)
+		}},
+		"or a needless move": {needless, 1, 1, 1, func(s *stage) {
+			noise(s, 6*time.Second)
+			s.move("w2", logpb.Claim_CAUSE_FAILED)
 		}},
 		"and an index is used again": {check.IndexReused, 1, 1, 1, func(s *stage) {
 			s.timeline.Late.Clients = check.Cores{s.ahead(0, 4*time.Second)}

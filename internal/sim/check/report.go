@@ -173,7 +173,7 @@ func (s *Summary) Report(played *scenario.Scenario, timeline Timeline) *Report {
 		broken += findings.Counts[kind]
 	}
 	r.DiscountedRatio = float64(s.Discounted) / float64(max(s.MediaTime, 1))
-	r.weighNoise(timeline)
+	r.weighNoise(timeline, s.surelyBroken(&all, timeline))
 	r.Void = s.void(&all, broken)
 	if len(r.Unjudged) > 0 {
 		r.Void = fmt.Sprintf("%s, so %v could not be judged", r.Noise, r.Unjudged)

@@ -155,6 +155,7 @@ func (r *Run) judge(timeline Timeline) *Summary {
 	summary.Findings.merge(earlier, r.Measured().From)
 	summary.Findings.merge(r.findings, r.Measured().From)
 	r.findings = earlier
+	summary.countSure(timeline.Late, r.Measured().From)
 	return summary
 }
 

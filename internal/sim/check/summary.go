@@ -14,6 +14,8 @@ type Summary struct {
 	// Stalled counts the gaps among the findings that would have been within
 	// their limit but for a stall of the generator itself.
 	Stalled int
+	// Sure counts some of the findings that no reading of the controls can put down to the machines.
+	Sure int
 	// Incidents groups the gaps among the findings.
 	Incidents incidents
 	// Misjudged has an example for each healthy worker that was declared failed.
@@ -96,6 +98,7 @@ const (
 	videoGap
 	// owedGap is anyGap less the time in which no server could have done better.
 	owedGap
+	surelyOwedGap
 	frozen
 	bitrateBack
 	bystanderGap
@@ -127,6 +130,7 @@ func (s *Summary) Merge(other *Summary) {
 	}
 	s.Findings.merge(other.Findings, 0)
 	s.Stalled += other.Stalled
+	s.Sure += other.Sure
 	for _, incident := range other.Incidents {
 		s.Incidents.add(*incident)
 	}

@@ -273,6 +273,7 @@ func (t *trial) measureAffected(fault int, p *Participant, all []gap) {
 	longest(&h[audioGap], only(gaps, func(g gap) bool { return g.audio() }), gapLength)
 	longest(&h[videoGap], only(gaps, func(g gap) bool { return g.slot >= 0 }), gapLength)
 	longest(&h[owedGap], gaps, func(g gap) time.Duration { return t.owed(g, t.helpless...) })
+	longest(&h[surelyOwedGap], gaps, func(g gap) time.Duration { return t.surelyOwed(g, t.helpless...) })
 	h[frozen].Add(frozenTime(all, f.soon()))
 	s.Experience.add(p, t.window(f))
 
