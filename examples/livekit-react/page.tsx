@@ -1,10 +1,21 @@
 // An ordinary LiveKit page. Nothing in it is particular to lantern.
-import { LiveKitRoom, type LocalUserChoices, PreJoin, VideoConference } from "@livekit/components-react";
+import { LiveKitRoom, type LocalUserChoices, PreJoin, useIsRecording, VideoConference } from "@livekit/components-react";
 import "@livekit/components-styles";
+import { DisconnectReason } from "livekit-client";
 import { useState } from "react";
 import { createRoot } from "react-dom/client";
 
 type Call = LocalUserChoices & { url: string; token: string };
+
+const endings: Partial<Record<DisconnectReason, string>> = {
+  [DisconnectReason.ROOM_DELETED]: "The meeting has ended.",
+  [DisconnectReason.PARTICIPANT_REMOVED]: "You were removed from the meeting.",
+  [DisconnectReason.DUPLICATE_IDENTITY]: "You have joined on another device.",
+};
+
+function RecordingNotice() {
+  return useIsRecording() && <p role="status" style={{ position: "fixed", zIndex: 1, margin: 16, padding: "4px 10px", background: "#a8352a" }}>This meeting is being recorded.</p>;
+}
 
 function App() {
   const [call, setCall] = useState<Call>();
@@ -16,6 +27,11 @@ function App() {
     setProblem(undefined);
     setCall({ ...choices, ...(await response.json()) });
   };
+  const end = (reason = DisconnectReason.UNKNOWN_REASON) => {
+    setCall(undefined);
+    if (reason !== DisconnectReason.CLIENT_INITIATED)
+      setProblem((earlier) => (endings[reason] || !earlier ? new Error(endings[reason] ?? "The connection was lost.") : earlier));
+  };
   return (
     <>
       {problem && <p role="alert">{problem.message}</p>}
@@ -26,8 +42,9 @@ function App() {
           audio={call.audioEnabled && { deviceId: call.audioDeviceId }}
           video={call.videoEnabled && { deviceId: call.videoDeviceId }}
           onError={setProblem}
-          onDisconnected={() => setCall(undefined)}
+          onDisconnected={end}
         >
+          <RecordingNotice />
           <VideoConference />
         </LiveKitRoom>
       ) : (

@@ -40,6 +40,7 @@ func TestPanel(t *testing.T) {
 		{"http://127.0.0.1:7880/v1/rooms", "", "", http.StatusUnauthorized, "admin token"},
 		{own + "fault", "same-origin", `{"do": "melt", "target": "g1"}`, http.StatusBadRequest, `"melt"`},
 		{own + "token", "same-origin", `{"name": "Ada"}`, http.StatusBadRequest, ""},
+		{own + "recall", "same-origin", `{"token": "none"}`, http.StatusBadRequest, "only a host"},
 		{own + "fault", "same-origin", kill, http.StatusOK, `"at_ms"`},
 		{own + "fault", "same-origin", kill, http.StatusConflict, "g1"},
 		{own + "fault", "same-origin", `{"do": "kill", "target": "g2", "run": "` + panel.run + `"}`, http.StatusConflict, "in a moment"},

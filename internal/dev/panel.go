@@ -53,6 +53,9 @@ func (p *panel) handler() http.Handler {
 	mux.HandleFunc("GET /dev/state", p.state)
 	mux.HandleFunc("GET /dev/config", p.config)
 	mux.HandleFunc("POST /dev/token", call(p.token))
+	mux.HandleFunc("POST /dev/overview", call(p.overview))
+	mux.HandleFunc("POST /dev/recall", call(p.recall))
+	mux.HandleFunc("GET /dev/recording", p.serveRecording)
 	mux.HandleFunc("POST /dev/fault", call(p.fault))
 	protection := http.NewCrossOriginProtection()
 	// An app's page posts its goodbye from its own origin. That carries its own secret, as the WebSocket's messages do.

@@ -3,23 +3,22 @@ package dev
 import (
 	"context"
 	"crypto/rand"
-	"fmt"
-	"io"
+	"errors"
 	"net/http"
-	"net/url"
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/gateway/admin"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/token"
 )
 
-// policyPatience is how long a gateway has to say what a room's policy is.
-const policyPatience = 2 * time.Second
+// gatewayPatience is how long a gateway has to answer.
+const gatewayPatience = 2 * time.Second
 
 var guestGrants = token.Grants{Publish: true, Subscribe: true}
 
@@ -30,6 +29,8 @@ type tokenRequest struct {
 	Moderate bool `json:"moderate"`
 	// Previous is the last token that this tab had for the room, if any.
 	Previous string `json:"previous"`
+	// Breakout is the one that the tab has been moved to, if any. While its meeting runs, the answer has a token for it too.
+	Breakout string `json:"breakout"`
 }
 
 func (p *panel) token(r tokenRequest) (any, error) {
@@ -45,52 +46,60 @@ func (p *panel) token(r tokenRequest) (any, error) {
 	// A browser keeps its identities from one meeting to the next, so having been a guest is no bar to being a host.
 	claims.Grants.Moderate = claims.Grants.Moderate || r.Moderate && p.openToAll(r.Room)
 	if claims.Grants.Moderate {
-		claims.MoveTo = []string{r.Room, r.Room + " group 1", r.Room + " group 2", r.Room + " group 3"}
+		claims.MoveTo = append([]string{r.Room}, breakoutsOf(r.Room)...)
 	}
 	claims.Name, claims.Expires = r.Name, time.Time{}
 	signed, err := p.cluster.Token(claims)
-	return map[string]string{"token": signed}, err
+	answer := map[string]string{"token": signed}
+	if err != nil || !isBreakout(r.Breakout, r.Room) {
+		return answer, err
+	}
+	if found, _ := p.readRoom(r.Breakout); found.GetRoster() != nil && !found.GetIdle() {
+		claims.Room = r.Breakout
+		answer["breakout"], err = p.cluster.Token(claims)
+	}
+	return answer, err
 }
+
+func isBreakout(name, main string) bool { return slices.Contains(breakoutsOf(main), name) }
 
 // openToAll reports whether a room is known to have no policy, and no removal while anybody is in it. A new moderator could get past either.
 func (p *panel) openToAll(name string) bool {
-	return slices.ContainsFunc(p.cluster.Processes(cluster.Gateway), func(gateway *cluster.Process) bool {
-		found, err := p.readRoom(gateway, name)
-		policy := found.GetRoster().GetPolicy()
-		guarded := policy.GetLocked() || policy.GetWaitingRoom() || policy.GetMaxParticipants() != 0
-		barsSomebody := len(found.GetRemoved()) > 0 && len(found.GetRoster().GetParticipants()) > 0
-		return err == nil && !guarded && !barsSomebody
-	})
+	found, err := p.readRoom(name)
+	policy := found.GetRoster().GetPolicy()
+	guarded := policy.GetLocked() || policy.GetWaitingRoom() || policy.GetMaxParticipants() != 0
+	barsSomebody := len(found.GetRemoved()) > 0 && len(found.GetRoster().GetParticipants()) > 0
+	return err == nil && !guarded && !barsSomebody
 }
 
 // readRoom returns nil and no error if there is no such room.
-func (p *panel) readRoom(gateway *cluster.Process, name string) (*adminpb.Room, error) {
-	admin, err := p.cluster.Token(token.Claims{Room: name, Grants: token.Grants{Admin: true}})
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(p.cluster.Context(), policyPatience)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, gateway.URL()+"/v1/rooms/-?room="+url.QueryEscape(name), nil)
-	if err != nil {
-		return nil, err
-	}
-	request.Header.Set("Authorization", "Bearer "+admin)
-	response, err := p.cluster.HTTPClient().Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode == http.StatusNotFound {
+func (p *panel) readRoom(name string) (*adminpb.Room, error) {
+	found := new(adminpb.Room)
+	err := p.ask(http.MethodGet, admin.Path("rooms", name), nil, found)
+	if isNotFound(err) {
 		return nil, nil
 	}
-	body, err := io.ReadAll(response.Body)
+	return found, err
+}
+
+// ask calls the admin API at one gateway after another, until one has answered.
+func (p *panel) ask(method, path string, in, out proto.Message) error {
+	signed, err := p.cluster.Token(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s: %s", response.Status, body)
+	for _, gateway := range p.cluster.Processes(cluster.Gateway) {
+		ctx, cancel := context.WithTimeout(p.cluster.Context(), gatewayPatience)
+		err = admin.Client{URL: gateway.URL(), Token: signed, Transport: p.cluster.HTTPClient().Transport}.Call(ctx, method, path, in, out)
+		cancel()
+		if err == nil || isNotFound(err) {
+			break
+		}
 	}
-	found := new(adminpb.Room)
-	return found, protojson.Unmarshal(body, found)
+	return err
+}
+
+func isNotFound(err error) bool {
+	refusal, refused := errors.AsType[*admin.Error](err)
+	return refused && refusal.Status == http.StatusNotFound
 }

@@ -9,34 +9,43 @@ const mostLines = 500;
 export function showChat(room: Room): void {
   const [button, panel, lines] = [find("#show-chat"), find("#chat"), find("#chat ul")];
   const field = find<HTMLInputElement>("#chat input");
+  const write = (who: string, text: string, kind = "") => {
+    const line = instantiate("#line");
+    [find("b", line).textContent, find("span", line).textContent, line.className] = [who, text, kind];
+    lines.append(line);
+    if (lines.childElementCount > mostLines) lines.firstElementChild?.remove();
+    lines.scrollTop = lines.scrollHeight;
+    return line;
+  };
   button.onclick = () => {
     panel.hidden = !panel.hidden;
     button.ariaExpanded = String(!panel.hidden);
     button.classList.remove("unread");
+    lines.scrollTop = lines.scrollHeight;
     field.focus();
   };
   find("form", panel).onsubmit = (event) => {
     event.preventDefault();
     const text = field.value;
     field.value = "";
-    room.send(topic, text).catch((error) => {
-      field.value ||= text;
-      toast(error);
-    });
+    const pending = write("Sending…", text, "pending");
+    room
+      .send(topic, text)
+      .catch((error) => {
+        field.value ||= text;
+        toast(error);
+      })
+      .finally(() => pending.remove());
   };
   room.on("message", (message) => {
     if (message.topic !== topic) return;
-    const [line, sender] = [instantiate("#line"), room.participants.get(message.from)];
+    const sender = room.participants.get(message.from);
     const name = sender ? nameOf(sender) : message.from ? "A viewer" : "The app";
-    find("b", line).textContent = message.private ? `${name}, in private` : name;
-    find("span", line).textContent = new TextDecoder().decode(message.data);
-    lines.append(line);
-    if (lines.childElementCount > mostLines) lines.firstElementChild?.remove();
-    lines.scrollTop = lines.scrollHeight;
+    write(message.private ? `${name}, in private` : name, new TextDecoder().decode(message.data));
     button.classList.toggle("unread", !!panel.hidden);
   });
   room.on("roster", () => {
     find("#kept").hidden = !room.policy.messageWebhooks;
   });
-  room.on("moved", (to, from) => to !== from && lines.replaceChildren());
+  room.on("moved", (to, from) => to !== from && write("", `You are now in ${to}.`, "note"));
 }

@@ -16,6 +16,12 @@ export interface DevState {
   faults: Record<string, Fault | "exit">;
 }
 
+/** What a host cannot see from inside one room. */
+export interface Overview {
+  breakouts: { room: string; people: string[] }[];
+  recordings: { started: string; path: string; url: string }[];
+}
+
 /**
  * A room whose owners keep dying sooner than this after taking it is suspected of killing them, and
  * waits longer and longer for the next. Faults that are meant as unrelated must be this far apart.
@@ -38,7 +44,27 @@ export class Dev {
 
   /** Each token is for a new person, unless it follows a `previous` one. */
   async token(room: string, name: string, moderate = false, previous = ""): Promise<string> {
-    return (await this.#post<{ token: string }>("token", { room, name, moderate, previous })).token;
+    return (await this.tokens(room, name, moderate, previous, "")).token;
+  }
+
+  /** Also has a token for one of the room's breakouts, if a meeting runs there. */
+  tokens(room: string, name: string, moderate: boolean, previous: string, breakout: string) {
+    return this.#post<{ token: string; breakout?: string }>("token", {
+      room,
+      name,
+      moderate,
+      previous,
+      breakout,
+    });
+  }
+
+  /** These two take a host's token for her main room. */
+  overview(token: string): Promise<Overview> {
+    return this.#post("overview", { token });
+  }
+
+  recall(token: string): Promise<{ stayed: number }> {
+    return this.#post("recall", { token });
   }
 
   /** Resolves with the time of the fault, in Unix milliseconds. Another start than `run` refuses it. */

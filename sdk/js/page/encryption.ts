@@ -3,7 +3,7 @@ import type { ConnectOptions, Room, Undecryptable } from "../src/index.js";
 import { find } from "./dom.js";
 
 const box = find<HTMLInputElement>("#encrypt");
-/** The address says that there is a key, so a copy of it that lacks the key does not lead into a call in the clear. */
+/** The address says that there is a key, so a copy of it that lacks the key leads into a call in the clear only if the box is unticked. */
 let required = new URLSearchParams(location.search).has("encrypted");
 
 export const undecryptableTexts: Record<Undecryptable, string> = {
@@ -23,19 +23,19 @@ export function keepKeyFor(room: string): void {
 export function offerEncryption(room: string): void {
   keepKeyFor(room);
   box.checked = required || sessionStorage.getItem("key") !== null;
-  box.disabled = required;
   find("#room").addEventListener("change", () => {
-    required = box.disabled = false;
+    required = false;
   });
 }
 
 /** The room's options for the lobby's choice. The first to encrypt makes the key. */
 export function encryptionOptions(): Pick<ConnectOptions, "encryptionKeys"> {
   box.disabled = true;
-  if (!box.checked) return {};
   const address = new URL(location.href);
-  address.searchParams.set("encrypted", "");
+  if (box.checked) address.searchParams.set("encrypted", "");
+  else address.searchParams.delete("encrypted");
   history.replaceState(null, "", address);
+  if (!box.checked) return {};
   const random = crypto.getRandomValues(new Uint8Array(32));
   const fresh = required ? "" : Array.from(random, (byte) => byte.toString(16).padStart(2, "0")).join("");
   const key = sessionStorage.getItem("key") ?? fresh;

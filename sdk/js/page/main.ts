@@ -19,10 +19,11 @@ import {
   withKey,
 } from "./encryption.js";
 import { choose, Lobby } from "./lobby.js";
+import { showOverview } from "./overview.js";
 import { Panel } from "./panel.js";
 import { listPeople } from "./people.js";
 import { showRecording } from "./recording.js";
-import { tokenSource } from "./seat.js";
+import { Seat } from "./seat.js";
 import { Stage } from "./stage.js";
 import { showSummary } from "./summary.js";
 import { hearViewers } from "./viewers.js";
@@ -85,7 +86,7 @@ function chosenRoom(): string {
   }
 }
 
-function access(): ConnectOptions {
+function access(): ConnectOptions & { seat?: Seat } {
   if (!gateways) {
     const token = field("token").value.trim();
     sessionStorage.setItem("token", token);
@@ -94,13 +95,15 @@ function access(): ConnectOptions {
   const [room, name] = [chosenRoom(), field("name").value.trim()];
   sessionStorage.setItem("name", name);
   history.replaceState(null, "", `?${new URLSearchParams({ room })}${invited ? "&invited" : ""}`);
-  return { url: gateways, token: tokenSource(dev, room, name || "Guest", !invited) };
+  const seat = new Seat(dev, room, name || "Guest", !invited);
+  return { url: gateways, token: seat.token, seat };
 }
 
 async function meet(): Promise<void> {
   keepKeyFor(chosenRoom());
+  const { seat, ...options } = access();
   const room = new Room({
-    ...access(),
+    ...options,
     ...encryptionOptions(),
     talkers: field("talkers").valueAsNumber,
   });
@@ -119,6 +122,8 @@ async function meet(): Promise<void> {
   hearViewers(room);
   showChat(room);
   showRecording(room);
+  if (seat) showOverview(room, dev, seat);
+  seat?.follow(room);
   showSummary(room);
   showEncryption(room);
   room.on("waitingRoom", () => {
@@ -129,7 +134,10 @@ async function meet(): Promise<void> {
     toast("Tap anywhere to hear the meeting.");
     addEventListener("click", () => room.startAudio(), { once: true });
   });
-  find("#leave").onclick = find("#cancel").onclick = () => room.leave();
+  find("#leave").onclick = find("#cancel").onclick = () => {
+    seat?.forgetBreakout();
+    room.leave();
+  };
   find("#invite").onclick = invite;
   room.on("closed", backToLobby);
 

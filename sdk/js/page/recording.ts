@@ -33,7 +33,7 @@ export function showRecording(room: Room): void {
   room.on("roster", () => {
     const text = [...new Set(room.recordings.map(describe))].join(" · ");
     if (text !== find("#recording").textContent)
-      Object.assign(find("#recording"), { hidden: !text, textContent: text });
+      Object.assign(find("#recording"), { hidden: !text, textContent: text, title: text });
     [button.hidden, button.ariaPressed] = [!room.grants?.moderate, String(own().length > 0)];
   });
 }

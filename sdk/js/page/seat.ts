@@ -1,3 +1,4 @@
+import type { Room } from "../src/index.js";
 import type { Dev } from "./dev.js";
 
 /** Resolves with whether this page got a lock. It then holds it until it is closed or reloaded. */
@@ -23,20 +24,51 @@ async function takeSeat(room: string): Promise<string> {
 }
 
 /**
- * Returns the function that fetches this tab's tokens for a room of `lantern dev`, which has no accounts.
+ * Seat is this tab's place in a room of `lantern dev`, which has no accounts.
  * The browser keeps one identity for each seat. So two open tabs are two people, and somebody who closes
  * her tab and opens another is the same person: still a host, or still removed.
  */
-export function tokenSource(dev: Dev, room: string, name: string, host: boolean): () => Promise<string> {
-  const taken = takeSeat(room);
-  return async () => {
-    const seat = await taken;
-    const previous = localStorage.getItem(seat) ?? "";
-    const token = await dev.token(room, name, host, previous).catch((error) => {
-      if (!previous) throw error;
-      return previous;
-    });
+export class Seat {
+  /** The last token for the main room. */
+  mainToken = "";
+  readonly #taken: Promise<string>;
+  readonly #breakoutKey: string;
+
+  constructor(
+    private readonly dev: Dev,
+    private readonly room: string,
+    private readonly name: string,
+    private readonly host: boolean,
+  ) {
+    this.#taken = takeSeat(room);
+    this.#breakoutKey = `breakout of ${room}`;
+  }
+
+  /** Fetches a token for the room that the tab was last in. */
+  readonly token = async (): Promise<string> => {
+    const seat = await this.#taken;
+    const [previous, last] = [
+      localStorage.getItem(seat) ?? "",
+      sessionStorage.getItem(this.#breakoutKey) ?? "",
+    ];
+    const { token, breakout } = await this.dev
+      .tokens(this.room, this.name, this.host, previous, last)
+      .catch((error) => {
+        if (!previous) throw error;
+        return { token: previous, breakout: undefined };
+      });
     localStorage.setItem(seat, token);
-    return token;
+    this.mainToken = token;
+    return breakout ?? token;
   };
+
+  /** Has a reload lead back into a breakout, until she leaves or is put out. */
+  follow(room: Room): void {
+    room.on("moved", (to) => sessionStorage.setItem(this.#breakoutKey, to));
+    room.on("closed", (reason) => reason && this.forgetBreakout());
+  }
+
+  forgetBreakout(): void {
+    sessionStorage.removeItem(this.#breakoutKey);
+  }
 }

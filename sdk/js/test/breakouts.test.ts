@@ -91,3 +91,36 @@ test("on the meeting page a host keeps the chat, brings a viewer on stage, and o
     .toEqual(["Ada (host, muted)", "Bob", "Cy"]);
   expect(await pressed(bob)).toEqual(["microphone", "camera"]);
 });
+
+test("a host sees her breakouts and calls them back, and finds her recording", async () => {
+  const ada = await host("workshop");
+  const bob = await enter("room=workshop&invited", "Bob");
+  await connected(bob);
+  await ada.click("#record", { count: 2, delay: 100 });
+  await bob.click("#show-chat");
+  await bob.type("#chat input", "hello\n");
+  await expect.poll(() => texts(bob, "#chat li")).toEqual(["Bob hello"]);
+
+  await ada.focus("#move-all");
+  await ada.keyboard.press("ArrowDown");
+  await expect.poll(() => texts(ada, "#toast")).toEqual(["Press Enter to move."]);
+  await ada.focus("#people li:nth-child(2) .move");
+  for (const key of ["ArrowDown", "ArrowDown", "Enter"] as const) await ada.keyboard.press(key);
+  await expect.poll(() => texts(bob, "#chat li")).toEqual(["Bob hello", "You are now in workshop group 2."]);
+  await expect.poll(() => texts(ada, "#groups li")).toEqual(["workshop group 2 Bob"]);
+
+  await bob.reload();
+  await bob.locator("#enter").click();
+  await connected(bob);
+  expect(await texts(bob, "#title")).toEqual(["workshop group 2"]);
+  await ada.locator("#recall").click();
+  await expect.poll(() => texts(bob, "#title")).toEqual(["workshop"]);
+  await expect.poll(() => texts(ada, "#groups li")).toEqual([]);
+
+  await expect.poll(() => texts(bob, "#recording")).toEqual(["Recording"]);
+  await ada.click("#record");
+  const link = await ada.waitForSelector("#films a");
+  const film = await fetch((await link?.evaluate(({ href }) => href)) ?? "");
+  expect(film.headers.get("content-type")).toBe("video/mp4");
+  expect((await film.arrayBuffer()).byteLength).toBeGreaterThan(1000);
+});
