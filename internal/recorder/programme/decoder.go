@@ -63,7 +63,7 @@ func startDecoder(ctx context.Context, program string, codec signalpb.Codec, siz
 	// The flags before the input make ffmpeg put each picture out at once, which a still screen needs. A picture's number goes to a pipe of its own.
 	args := strings.Fields(fmt.Sprintf(`
 		-probesize 32 -analyzeduration 1 -fflags +noparse+nofillin -flags low_delay -threads 1 -max_pixels 33177600 -copyts -f ivf -i pipe:3
-		-filter_threads 1 -vf scale='clip(2*round(%[2]d*a/2),2,%[1]d)':'clip(2*round(%[1]d/a/2),2,%[2]d)':flags=bilinear,format=yuv420p,pad=%[1]d:%[2]d:-1:-1,setsar=1,metadata=add:k:v,metadata=print:direct=1:file=pipe\\:5
+		-filter_threads 1 -vf scale='clip(2*round(%[2]d*a/2),2,%[1]d)':'clip(2*round(%[1]d/a/2),2,%[2]d)':flags=area,format=yuv420p,pad=%[1]d:%[2]d:-1:-1,setsar=1,metadata=add:k:v,metadata=print:direct=1:file=pipe\\:5
 		-fps_mode passthrough -enc_time_base 1:1000 -threads 1 -flush_packets 1 -f rawvideo pipe:4`, size.X, size.Y))
 	d := &decoder{size: size, sent: first - 1, unwritten: [][]byte{ivfHeader(codec)}, more: make(chan struct{}, 1), pictures: make(chan picture, picturesAhead)}
 	ctx, d.stop = context.WithCancel(ctx)
