@@ -14,6 +14,8 @@ import (
 const (
 	// A talker becomes the speaker once she has been the loudest for turnAfter, and the last has had shortestTurn.
 	turnAfter, shortestTurn = 400 * time.Millisecond, 1500 * time.Millisecond
+	// A drawn name is kept for renameAfter, since drawing another takes a process.
+	renameAfter = 3 * time.Second
 	// A layer will do for a tile that enlarges it by no more than stretch.
 	stretch = 1.1
 )
@@ -41,11 +43,19 @@ type Director struct {
 	loudSince, speakerSince time.Time
 	// turns has when each person last became the speaker.
 	turns map[uint32]time.Time
+	names map[uint32]dated
+}
+
+// dated is a name, and since when it is drawn.
+type dated struct {
+	name  string
+	since time.Time
 }
 
 // person is somebody who publishes, or may.
 type person struct {
 	*signalpb.Participant
+	name           string
 	camera, screen *signalpb.Track
 	audible        bool
 }
@@ -57,6 +67,7 @@ func (d *Director) Direct(layout string, roster *signalpb.Roster, loudest uint32
 		return nil
 	}
 	d.follow(roster, people, loudest, now)
+	d.name(people, now)
 	slices.SortStableFunc(people, d.byClaim)
 	presenter := slices.MaxFunc(people, func(a, b *person) int { return cmp.Compare(a.screen.GetId(), b.screen.GetId()) })
 	main, track, others := people[0], people[0].camera, people[1:]
@@ -120,6 +131,18 @@ func (d *Director) follow(roster *signalpb.Roster, people []*person, loudest uin
 	d.speaker, d.speakerSince, d.turns = d.loudest, now, turns
 }
 
+func (d *Director) name(people []*person, now time.Time) {
+	names := make(map[uint32]dated, len(people))
+	for _, p := range people {
+		drawn := d.names[p.Id]
+		if name := cmp.Or(p.Name, p.Identity); name != drawn.name && now.Sub(drawn.since) >= renameAfter {
+			drawn = dated{name, now}
+		}
+		names[p.Id], p.name = drawn, drawn.name
+	}
+	d.names = names
+}
+
 // byClaim puts those who spoke last first, then those with a camera, and then those who can be heard.
 func (d *Director) byClaim(a, b *person) int {
 	return cmp.Or(d.turns[b.Id].Compare(d.turns[a.Id]), cmp.Compare(b.presence(), a.presence()))
@@ -150,7 +173,7 @@ func (d *Director) faces(people []*person, places []image.Rectangle) (scene Scen
 }
 
 func tileOf(p *person, track *signalpb.Track, place image.Rectangle) Tile {
-	return Tile{Rectangle: place, Name: cmp.Or(p.Name, p.Identity), Track: track.GetId(), Layer: layerFor(track, place.Size())}
+	return Tile{Rectangle: place, Name: p.name, Track: track.GetId(), Layer: layerFor(track, place.Size())}
 }
 
 // layerFor takes a screen's best layer, since the others may have fewer frames or unreadable text.

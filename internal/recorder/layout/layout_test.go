@@ -75,4 +75,9 @@ func TestWhoIsShownAndInWhichLayer(t *testing.T) {
 	expect("a grid", recording.Grid, 106, 3600, "p1:201/1 p2:202/1 p3:203/1 p4:204/1 p5:205/1 p6:0/0 p7:207/1")
 	roster.Tracks = append(roster.Tracks, &signalpb.Track{Id: 300, Participant: 2, Source: signalpb.Source_SOURCE_SCREEN, Layers: roster.Tracks[1].Layers})
 	expect("a screen", recording.Grid, 106, 3700, "p2:300/2 p1:201/0 p2:202/0 p3:203/0 p6:0/0 p7:207/0")
+	for i, name := range []string{"Bob", "Robert"} {
+		roster.Participants[2].Name = name
+		expect("a name that changes again at once", recording.Single, 106, 4000+i, "Bob:300/2")
+	}
+	expect("a little later", recording.Single, 106, 7000, "Robert:300/2")
 }
