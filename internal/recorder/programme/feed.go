@@ -15,6 +15,8 @@ const (
 	mostKept = 8 << 20
 	// longestReplay is how many frames are decoded again only to get pictures of a new size.
 	longestReplay = 2 * frameRate
+	// mostUnshown frames in a row may yield no picture, before the track counts as missing.
+	mostUnshown = 10
 	// A track gets a new decoder at most every restartEvery, and is asked for a keyframe at most every askEvery.
 	restartEvery, askEvery = time.Second, 3 * time.Second
 )
@@ -44,7 +46,7 @@ type feed struct {
 	// The decoder's first frame had the number began. One that had failed began at failedAt.
 	began, failedAt int64
 	started, asked  time.Time
-	// shown is the newest picture, or nil, and blindSince is when the feed lost its decoder, or zero.
+	// shown is the newest picture, or nil, and blindSince is when pictures stopped coming, or zero.
 	shown      *canvas
 	blindSince time.Time
 }
@@ -105,7 +107,6 @@ func (f *feed) picture(size image.Point, at time.Time) *canvas {
 			if shown != nil {
 				f.shown = shown
 			}
-			f.blindSince = time.Time{}
 			break
 		}
 		f.stop()
@@ -120,13 +121,20 @@ func (f *feed) picture(size image.Point, at time.Time) *canvas {
 		f.started = time.Time{}
 		f.fit(size, at)
 	}
-	if f.decoder == nil && f.due > 0 {
-		if f.blindSince.IsZero() {
-			f.blindSince = at
-		}
-		f.Miss(f.blindSince, at)
-	}
+	f.noteBlindness(at)
 	return f.shown
+}
+
+// noteBlindness lists the time for which frames come and no picture does.
+func (f *feed) noteBlindness(at time.Time) {
+	if f.due == 0 || f.decoder != nil && f.first+int64(f.due)-max(f.decoder.shown.number, f.began) <= mostUnshown {
+		f.blindSince = time.Time{}
+		return
+	}
+	if f.blindSince.IsZero() {
+		f.blindSince = at
+	}
+	f.Miss(f.blindSince, at)
 }
 
 func (f *feed) stop() {

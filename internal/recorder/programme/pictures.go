@@ -135,7 +135,7 @@ func (p *pictures) feed(arrived []videoFrame, at time.Time) {
 	for track, f := range p.feeds {
 		if !p.cues[0].shows(track) {
 			f.stop()
-			f.started = time.Time{}
+			f.started, f.blindSince = time.Time{}, time.Time{}
 		}
 		f.advance(at)
 		if !slices.ContainsFunc(p.cues, func(c *cue) bool { return c.shows(track) }) {
