@@ -125,6 +125,7 @@ These are the decisions that the rest builds on, in the order in which to read t
 - [Keeping a lost host's load spare](admission.md)
 - [One estimate of cost, and one back-off](room-costs.md)
 - [Joins in a rush](rushes.md)
+- [A stall must not become a jam](jams.md)
 - [Links on demand, with a few witnesses for each worker](witnesses.md)
 - [Room for three times the busiest hour](three-times.md)
 - [Who loses what when a loop falls behind](shedding.md)

@@ -40,6 +40,26 @@ Each row adds to the one above, and is one run that was watched for 13 s, or 25 
 | Leaps of the round trip wait; the store's rule | | | | | 9; 1,215 | 3; 461 |
 | A leap is 150 ms; the idle ping waits twice as long with a standby | | | | | 7; 465 | |
 
+The whole cure is commit d11402e1. These are all its runs, each watched for 25 s. No room moved in any.
+
+| Seconds to calm; dials | Gateways | Clients | Media |
+| --- | --- | --- | --- |
+| Three times the quiet rate; the target is 5 s | 2, 2, 2; 467 to 564 | 2, 2, 2; 172 to 173 | 1, 1, 1; 311 to 349 |
+| Twice; the target is 10 s | **9, 10, 9**; 2,164 to 2,605 | 7, 8, 7; 522 to 743 | 3, 3, 3; 372 to 436 |
+
+So gateways at twice the quiet rate pass with nothing to spare. With only the gateways upgraded, and b198e301's clients, that jam at three times was calm after 7 s, with 7,381 dials. That misses the target, but it ends.
+
+Real faults were played on 32 cores, three times for each build in turn. All twelve runs passed.
+
+| | b198e301 | d11402e1 |
+| --- | --- | --- |
+| `real-storm`, gap p99 in ms | 420, 409, 369 | 388, 384, 429 |
+| `zone-cut` with 400 rooms and a cut of 7 s, gap p99 | 70, 68, 66 | 69, 67, 66 |
+| Its longest gap | 70, 68, 69 | **301, 300,** 70 |
+| Its ack p99 | 698, 635, 535 | 748, 731, 684 |
+
+The gaps of 300 ms hit one or two people in a thousand, and were not traced. Other changes lie between the two builds as well.
+
 ## Wrong guesses
 
 - **That the clients' own retries were all of it.** With those cured, the queue at twice the quiet rate still never emptied. A capture showed the rest. Each client reported its longer round trip, and each report had its whole room sent a new list of poor connections.

@@ -38,7 +38,7 @@ The scenarios and measurements in the last column were not run again for this li
 | A newcomer gets her media late | | None yet. The audit excuses the wait for her keys, as `TestANewcomerWaitsOnlyWhileHerKeysCannotCommit` says. For browsers see [bug 802](802-a-drain-overtook-a-handshake.md) |
 | Somebody who has closed her page stays in the roster | | Nothing tells her from somebody who will return, whose place must be kept |
 | A refused join gets in after a key is retired | `TestAJoinThatMayCommitIsNotRefusedForItsRetiredKey` | |
-| Clients redial a jammed gateway | `TestARequestThatMeetsTheStartOfAJamAddsNoDial`, `TestAFeedThatADrainsMediaOvertookCostsNoConnection` | |
+| Clients redial a gateway that stalls across a drain | `TestAFeedThatADrainsMediaOvertookCostsNoConnection` | |
 | A gateway in half of a large fleet misjudges a partition | `TestAGatewayInALargeMinorityIsNotMisledByItsSample` (new) | |
 | Proxies with default settings add delays | `TestABalancerThatKeepsPickingASilentGatewayCostsUnderTwoSeconds`, `TestGatewaysRestartInTurnBehindNginxWithItsDefaults` | |
 | Firefox returns late from an outage | "is back as soon with its six connections to a server" in `sdk/js/src/session.test.ts` | |
