@@ -151,3 +151,14 @@ time of its claim, on the same machine's clock, so it now answers for exactly th
 
 While the fixes after aacd9fb went in, two full audits were broken on four and on eight shared cores, with clients that lagged by seconds. P1 to P5 held, promises of time did not, and neither record was traced.
 Their seeds passed on an idle machine of 32 cores, once each: 3188197311 with `HOSTS=1` at 3d8de5e, and 3713896901 at c3bddc3. The code had changed in between.
+
+## Sharing the simulator's harness
+
+A review proposed that the audit keep only its judge. We compared the two launchers, and have not merged them yet. `audit/cluster` differs from `internal/cluster` in these ways, each of which is part of what the audit tests:
+
+- One process starts every node, each in its own network namespace, and asks for its health across that network. The simulator starts only its own host's, and keeps health ports on loopback.
+- A node that exits by itself is an incident in the record, and the run goes on. The simulator's cluster ends at once.
+- Shards are started and founded in the middle of a run.
+- Store nodes get an almost empty environment. The simulator's are told that each kill is a power cut.
+
+The first three need options in `internal/cluster`, after which starting, signalling and the disks of nodes can be shared. The crowds have less in common, since the audit's keeps every datagram and the simulator's only summaries.
