@@ -8,22 +8,34 @@ import (
 // Each jam follows a probe that passed, as a policer's losses do.
 func TestATileIsBackSoonAfterEachOfSeveralJams(t *testing.T) {
 	const step = 250 * ms
-	for _, jammed := range []int{100_000, 220_000} {
+	// A jam with a bucket has no queue, and so looks just like a policer.
+	for _, jam := range []struct{ rate, bucket int }{{100_000, 0}, {220_000, 0}, {220_000, 4000}} {
 		c := newCall(1)
 		v := c.join(0)
 		v.watch(0, c.join(0).publish(true, false), 2)
-		for jam := range 6 {
+		for round := range 6 {
 			c.run(time.Second)
-			v.down.Rate = jammed
+			v.down.Rate, v.down.Bucket = jam.rate, jam.bucket
 			c.run(1500 * ms)
-			v.down.Rate = 0
+			v.down.Rate, v.down.Bucket = 0, 0
 			still := step
 			for c.run(step); v.tiles()[0].usable == 0 && still < time.Minute; still += step {
 				c.run(step)
 			}
 			if still > 5*time.Second {
-				t.Errorf("after jam %d at %d bit/s, the tile stayed still for %v on a free link", jam+1, jammed, still)
+				t.Errorf("after jam %d of %+v, the tile stayed still for %v on a free link", round+1, jam, still)
 			}
 		}
 	}
+}
+
+// Each probe costs her a little sound, which limits how often one may look for the end of a jam.
+func TestAViewerBehindANarrowPolicerKeepsHerSound(t *testing.T) {
+	c := newCall(1)
+	v := c.join(0)
+	v.down.Rate, v.down.Bucket = 220_000, 4000
+	v.watch(0, c.join(0).publish(true, false), 2)
+	c.run(30 * time.Second)
+	c.run(time.Minute)
+	v.check(t, 2985)
 }

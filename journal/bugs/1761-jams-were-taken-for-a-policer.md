@@ -16,6 +16,8 @@ Behind a policer the viewer keeps the layer that fits. After a jam the estimate 
 
 **Cost.** A shaper below 600 kbit/s that has both a large bucket and a queue is probed more often. We did not measure that.
 
-**Left.** A jam with no queue that passes over 150 kbit/s still looks like a policer. The lengths fit the fleet's, but its logs are gone, so we do not know that this was its cause.
+**A jam with no queue** that passes over 150 kbit/s still looked like a policer, and six of them held a tile for 5.5, 9.8, 17.8 and then 31.5 s. Nothing tells the two apart, so we went by what is at stake:
+a viewer who has no picture at all waits 3 s at most for the next probe. Behind a true policer of 220 kbit/s she then heard 2,997 of 3,000 frames, against 2,999. A wait of 4 s left the tile still for 5.5 s.
+A viewer who has some picture still waits for up to 30 s before a better one is tried. The lengths fit the fleet's, but its logs are gone, so we do not know that this was its cause.
 
-**Test.** `TestATileIsBackSoonAfterEachOfSeveralJams`.
+**Tests.** `TestATileIsBackSoonAfterEachOfSeveralJams`, and `TestAViewerBehindANarrowPolicerKeepsHerSound` for the cost.

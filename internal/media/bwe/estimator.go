@@ -177,6 +177,10 @@ func (e *Estimator) Want(budget int, now time.Duration) {
 	}
 }
 
+// Blank says that the estimate leaves the viewer no picture at all. A jam can look just like a
+// policer, and she has more to gain from finding its end than to lose by a probe.
+func (e *Estimator) Blank() { e.prober.hurry() }
+
 // calm reports that feedback is flowing, and that no backlog, here or at the bottleneck,
 // would add to a probe's. A link that has lain unused is calm too, or paused video in a silent
 // room would never come back. Nor is a backlog waited for once it has outlasted any keyframe's:

@@ -20,6 +20,8 @@ const (
 	// a policer's burst allowance does.
 	regretWithin  = 5 * time.Second
 	maxRegretWait = 30 * time.Second
+	// hurriedWait takes the place of that for a viewer who has no picture.
+	hurriedWait = 3 * time.Second
 )
 
 // prober decides when to look for more capacity, and reads the answer.
@@ -35,6 +37,7 @@ type prober struct {
 	wait   time.Duration // after a failure
 	passed time.Duration // when one last passed
 	regret time.Duration // the wait after an overload
+	cut    time.Duration // when the last overload was
 }
 
 // begin starts a probe. It replaces one whose feedback never came.
@@ -105,5 +108,12 @@ func (p *prober) overloaded(cut bool, now time.Duration) {
 		p.regret = 0
 	}
 	p.rate, p.wait = 0, minProbeWait
-	p.next = now + max(p.regret, minProbeWait)
+	p.next, p.cut = now+max(p.regret, minProbeWait), now
+}
+
+// hurry forgoes most of the wait that regret has set.
+func (p *prober) hurry() {
+	if p.next == p.cut+p.regret {
+		p.next = min(p.next, p.cut+hurriedWait)
+	}
 }

@@ -3,6 +3,7 @@ package forward
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/bwe"
@@ -141,6 +142,9 @@ func (d *downlink) allocate(now time.Duration) {
 		}
 	}
 	d.Want(bwe.Allocate(cmp.Or(d.Budget(), math.MaxInt32), d.audioRate, all.tiles), now)
+	if len(all.tiles) > 0 && !slices.ContainsFunc(all.tiles, func(tile bwe.Tile) bool { return tile.Step != bwe.Paused }) {
+		d.Blank()
+	}
 	qualities, spare := all.qualities, d.Estimate()-d.audioRate
 	for i, tile := range all.tiles {
 		if tile.Step == bwe.Paused || m.room.sheds(all.tiles, i) {
