@@ -338,3 +338,33 @@ func TestOnlyALossyViewerGetsTheEndOfAScreensFrameTwice(t *testing.T) {
 		t.Errorf("the clean viewer got the repairs %v, and the lossy one %v", clean.got[repairs], got)
 	}
 }
+
+// After a drain every viewer of a large room asks for the start of the page that was on its way. Their sound would wait behind all of that.
+func TestTheRepairsOfAWholePageAreSpreadOverSomeTicks(t *testing.T) {
+	const packets, mostAtOnce = 200, 32
+	s := newStudio(t)
+	screen, viewer := s.join(0).publishFrom(signalpb.Source_SOURCE_SCREEN, vp8Camera), s.join(0)
+	viewer.watch(0, screen)
+	header := rtp.Header{Timestamp: s.ticks(90)}
+	for i := range packets {
+		screen.send(screen.next(header, vp8Packet(i == 0, true, 1, 0, 1000)))
+	}
+	s.wait(20 * ms)
+	s.drain()
+	var sequences []uint16
+	for _, p := range viewer.from(screen) {
+		sequences = append(sequences, p.SequenceNumber)
+	}
+	ssrc, before := index.InitialSSRC(index.FirstVideo), s.sent
+	viewer.sendRTCP(&rtcp.TransportLayerNack{MediaSSRC: ssrc, Nacks: rtcp.NackPairsFromSequenceNumbers(sequences)})
+	for range 15 {
+		if s.sent-before > mostAtOnce {
+			t.Fatalf("%d packets were sent at once", s.sent-before)
+		}
+		before = s.sent
+		s.wait(10 * ms)
+	}
+	if got := len(viewer.got[ssrc+1].ordered()); got != packets {
+		t.Errorf("%d packets of %d came again in 150 ms", got, packets)
+	}
+}

@@ -125,13 +125,16 @@ func (r *responder) nack(packet feedback.Packet, now time.Duration) {
 	if s == nil || !s.watching() || s.unexpected {
 		return
 	}
+	asked := 0
 	for sequence := range packet.Nacked() {
 		if !r.nacked.take(1, nackLimit, now) {
 			m.throttled()
 			return
 		}
 		m.quality.Nacked++
-		if (s.track.screen() && m.pacer.owes() || !r.repair(s, sequence, now)) && !m.pacer.owe(s, sequence, now) {
+		asked++
+		waits := s.track.screen() && (m.pacer.owes() || asked > repairStep)
+		if (waits || !r.repair(s, sequence, now)) && !m.pacer.owe(s, sequence, now) {
 			return
 		}
 	}

@@ -18,6 +18,9 @@ const (
 	screenPercent = 75
 	// maxOwed bounds the repairs that wait for a viewer.
 	maxOwed = 256
+	// A viewer gets at most repairStep of a screen's repairs for each NACK, and then for each tick, which is 15 Mbit/s.
+	// After a drain everybody asks for a whole page, and sound must not wait for that.
+	repairStep = 16
 	// Once a screen has been still for tailWait, its last packet goes again with each report, until tailSpan.
 	tailWait, tailSpan = 300 * time.Millisecond, 3 * time.Second
 )
@@ -141,8 +144,9 @@ func (pc *pacer) owe(s *slot, sequence uint16, now time.Duration) bool {
 func (pc *pacer) owes() bool { return len(pc.owed) > 0 }
 
 func (pc *pacer) repay(now time.Duration) {
-	for ; pc.owes(); pc.owed = pc.owed[1:] {
-		if r := pc.owed[0]; r.slot.watching() && !r.slot.unexpected && !pc.member.responder.repair(r.slot, r.sequence, now) {
+	for left := repairStep; pc.owes(); pc.owed, left = pc.owed[1:], left-1 {
+		r := pc.owed[0]
+		if left == 0 || r.slot.watching() && !r.slot.unexpected && !pc.member.responder.repair(r.slot, r.sequence, now) {
 			pc.member.wake(now)
 			return
 		}
