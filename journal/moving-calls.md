@@ -44,7 +44,7 @@ The successor at first took any chunk that came twice for the client's oldest op
 ## What a crash can still lose
 
 - Packets that had been acknowledged and had not committed: those of a store outage or of a burst of over eight, and the start of a large message. An SDK that still has them repeats them.
-- The Go SDK neither drops copies nor reports what it has had. It gets nothing from between the crash and its resume, which seemed better than copies.
+- The Go SDK neither drops copies nor reports what it has had. It gets only what the owner never sent to the last gateway, which seemed better than copies. After a kill that is nearly all, and after a freeze nothing from before its resume.
 - A client that never gets the successor's token, and resumes a second time with the old one, joins again. Its first SACK shows that it is beyond the ceilings.
 
 ## Results

@@ -62,6 +62,11 @@ func TestAGatewayThatHasLostACallChangesNothing(t *testing.T) {
 		expect(t, "the successor's message", next.ask(`message{topic:"b"}`), 0)
 		expect(t, "what Bob hears", fmt.Sprint(bob.heard()), "[a b]")
 		expect(t, "the first gateway is hung up on", first.closed != nil, true)
+
+		fed := next.position
+		bob.ask(`message{topic:"c"}`)
+		next.sendDTLS(&clusterpb.Dtls{Kind: &clusterpb.Dtls_Recall{Recall: true}})
+		expect(t, "how far other sessions were fed, before and after", fmt.Sprint(recalled.FedThrough, next.ofCalls[1].GetRecalled().FedThrough < fed), "0 true")
 	})
 }
 

@@ -51,7 +51,7 @@ The scenarios and measurements in the last column were not run again for this li
 | A new relay can pass on a replaced worker's packets | `TestARelayThatTheSuccessorCannotReachShutsTheOldOwnerOut` (new) | |
 | A client does not return from a relay | | It needs a real client whose UDP is blocked and then let through |
 | A busy relay gave gaps once | | It was seen once, in `scenarios/bench/relay-cost.yaml` |
-| A gateway's crash can lose data packets | | No SDK keeps a copy of all that was acknowledged: [what a crash can still lose](../moving-calls.md#what-a-crash-can-still-lose) |
+| A gateway's crash can lose data packets | `TestACrashInAStoreOutageLosesNoPacket` | |
 | LiveKit's Go SDK is slow to leave a frozen gateway | | It needs that SDK and 35 s. `TestMeasureEachProcessFailing` measures the remedy |
 | A recorder that cannot store loses what it holds | | It needs a process to die with what only its memory holds |
 | A recording is never finished | | No command joins the parts, so a test has nothing to call: [recording](../recording.md) |

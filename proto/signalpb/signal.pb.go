@@ -1570,7 +1570,9 @@ type Recalled struct {
 	// No request that the log has decided has a higher counter.
 	Counter uint64 `protobuf:"varint,5,opt,name=counter,proto3" json:"counter,omitempty"`
 	// How many sessions the participant has, with the one that has asked.
-	Sessions      uint32 `protobuf:"varint,6,opt,name=sessions,proto3" json:"sessions,omitempty"`
+	Sessions uint32 `protobuf:"varint,6,opt,name=sessions,proto3" json:"sessions,omitempty"`
+	// No other session of hers has been sent an event after this position. It is 0 if that is not known.
+	FedThrough    uint64 `protobuf:"varint,7,opt,name=fed_through,json=fedThrough,proto3" json:"fed_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1643,6 +1645,13 @@ func (x *Recalled) GetCounter() uint64 {
 func (x *Recalled) GetSessions() uint32 {
 	if x != nil {
 		return x.Sessions
+	}
+	return 0
+}
+
+func (x *Recalled) GetFedThrough() uint64 {
+	if x != nil {
+		return x.FedThrough
 	}
 	return 0
 }
@@ -2907,14 +2916,16 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"credential\"6\n" +
 	"\aConfirm\x12\x14\n" +
 	"\x05ssrcs\x18\x01 \x03(\rR\x05ssrcs\x12\x15\n" +
-	"\x05spent\x18\xd8\x04 \x03(\rR\x05spent\"\x9e\x02\n" +
+	"\x05spent\x18\xd8\x04 \x03(\rR\x05spent\"\xbf\x02\n" +
 	"\bRecalled\x12.\n" +
 	"\x06roster\x18\x01 \x01(\v2\x16.lantern.signal.RosterR\x06roster\x12/\n" +
 	"\x04self\x18\x02 \x01(\v2\x1b.lantern.signal.ParticipantR\x04self\x127\n" +
 	"\ttransport\x18\x03 \x01(\v2\x19.lantern.signal.TransportR\ttransport\x12B\n" +
 	"\rsubscriptions\x18\x04 \x03(\v2\x1c.lantern.signal.SubscriptionR\rsubscriptions\x12\x18\n" +
 	"\acounter\x18\x05 \x01(\x04R\acounter\x12\x1a\n" +
-	"\bsessions\x18\x06 \x01(\rR\bsessions\"\xd8\x01\n" +
+	"\bsessions\x18\x06 \x01(\rR\bsessions\x12\x1f\n" +
+	"\vfed_through\x18\a \x01(\x04R\n" +
+	"fedThrough\"\xd8\x01\n" +
 	"\aRequest\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12\x1e\n" +
 	"\n" +

@@ -1,6 +1,7 @@
 package rtc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -194,8 +195,8 @@ func (t *takeover) restoreDeliveries(from uint64) {
 		if ds.had > from { // What SCTP has in hand came after the token's position.
 			ds.sent = []parcel{{position: from + 1, receipt: ds.to.channels.Receipt()}}
 		}
-	case t.hello.GetClient().GetSdk() == goSDK: // It neither says what it has had, nor drops a copy.
-		ds.had = t.stays[0].has.GetRoster().GetPosition()
+	case t.hello.GetClient().GetSdk() == goSDK: // It neither says what it has had, nor drops a copy. So it gets what no gateway can have had.
+		ds.had = cmp.Or(t.stays[0].has.GetFedThrough(), t.stays[0].has.GetRoster().GetPosition())
 	default:
 		ds.inheriting, ds.waits = true, time.Now().Add(syncWait)
 	}

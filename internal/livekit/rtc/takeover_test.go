@@ -11,6 +11,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/lanternwork/lantern/internal/gateway/delegate"
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/livekit/access"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/livekitpb"
@@ -35,7 +36,7 @@ func (b *bench) resumesElsewhere(claims access.Claims, meanwhile func(next *benc
 	next, server, taken := &bench{TB: b.TB, client: b.client}, serverAt(version.Current), make(chan *takeover)
 	server.Opener = func(*http.Request) delegate.Opener { return next.open }
 	go func() {
-		t, err := server.takeOver(nil, &hello{Hello: &livekitpb.Hello{ParticipantSid: b.meeting.ParticipantSID(3)}, claims: claims})
+		t, err := server.takeOver(nil, &hello{Hello: &livekitpb.Hello{ParticipantSid: b.meeting.ParticipantSID(3), Client: b.hello.GetClient()}, claims: claims})
 		if err != nil {
 			b.Error(err)
 		}
@@ -217,4 +218,43 @@ func TestAPacketThatACrashHasLostHoldsLaterOnesUpOnlyBriefly(t *testing.T) {
 			t.Errorf("the successor commits %q", got)
 		}
 	})
+}
+
+func TestAfterACrashTheGoSDKGetsWhatItsLastGatewayWasNeverSent(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.hello.Client = &livekitpb.Hello_Client{Sdk: goSDK}
+		claims := b.lastToken()
+		b.roomSays(`feed{events{actor:1 message{data:"a"}}}`)
+		b.pass(time.Second)
+		next := b.resumesElsewhere(claims, func(next *bench) {
+			next.hears(`feed{events{actor:1 message{data:"a"}} events{actor:1 message{data:"b"}}}`)
+			next.hears(`recalled{sessions:1 fed_through:%d transport{} %s}`, b.position, strings.Replace(benchRoster, "position:10", "position:12", 1))
+		})
+		next.pass(time.Second)
+		if got := b.client.payloads(); got != "ab" {
+			t.Errorf("the client gets %q", got)
+		}
+	})
+}
+
+// SCTP cannot withhold an acknowledgement for long, and most SDKs keep no copy of what it has taken.
+func TestACrashInAStoreOutageLosesNoPacket(t *testing.T) {
+	knownbug.Expect(t, `the successor commits "b"`)
+	var got string
+	onBench(t, func(b *bench) {
+		claims := b.lastToken()
+		b.sends("a")
+		b.pass(time.Second)
+		next := b.resumesElsewhere(claims, func(next *bench) { next.recalls("") })
+		next.commit()
+		next.sends("b")
+		for range 10 {
+			next.tick()
+			next.pass(time.Second)
+		}
+		got = next.commitMessages()
+	})
+	if got != "ab" {
+		t.Errorf("the successor commits %q", got)
+	}
 }

@@ -99,7 +99,7 @@ func (a *audience) close(s *Session) {
 		s.setBehind(false)
 		s.subscription.live, a.fullFeed = slice.Without(s.subscription.live, s), slice.Without(a.fullFeed, s)
 		s.person, p.sessions = nil, slice.Without(p.sessions, s)
-		p.absentSince, p.detachedAt = a.awake, a.clock()
+		p.absentSince, p.detachedAt, p.fedThrough = a.awake, a.clock(), a.journal.Committed()
 	}
 }
 

@@ -57,10 +57,14 @@ func (c *calls) recall(s *Session) {
 		Subscriptions: slices.Clone(member.Subscriptions), Counter: member.Counter,
 	}
 	c.journal.after(func() {
-		if !s.unbound() {
-			recalled.Sessions = uint32(len(s.person.sessions))
-			c.tell(s, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Recalled{Recalled: recalled}})
+		if s.unbound() {
+			return
 		}
+		recalled.Sessions = uint32(len(s.person.sessions))
+		if recalled.Sessions == 1 {
+			recalled.FedThrough = s.person.fedThrough
+		}
+		c.tell(s, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Recalled{Recalled: recalled}})
 	})
 }
 

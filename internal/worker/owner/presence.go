@@ -38,6 +38,8 @@ type presence struct {
 	// resumedFrom is the position that its feed went on from at resumedAt, by a resume or by a repeated join.
 	resumedAt   time.Duration
 	resumedFrom uint64
+	// fedThrough is how far the log had committed at detachedAt.
+	fedThrough uint64
 	// readThrough is how far its client has read, if that was short of what it had been sent. Otherwise it is 0.
 	readThrough uint64
 }
