@@ -1,0 +1,19 @@
+# 2514 and 2515: two costs of a gateway's crash to a LiveKit client (partly open)
+
+**Found by** a model that killed gateways under three people in Chromium, each of whom sent numbered packets.
+
+## 2514: later packets waited for one that was lost
+
+**Showed as** about 10 s without any of her reliable packets, after her gateway had crashed in a store outage. That had lost nine which it had acknowledged.
+
+**Cause.** The next gateway waited for her SDK to repeat those, for as long as it waits after any resume.
+
+**Fix.** After a crash it waits for 2 s. The finder's scene then had every later packet within its 5.5 s.
+
+## 2515: a crash in a negotiation is a rejoin (open)
+
+**Shows as** a rejoin, with up to 29 packets lost to each listener. People published a camera again and again while every gateway was killed in turn, and 6 of 9 joined again. A planned stop cost no rejoin.
+
+**Probable cause,** from reading. `livekit-client` gives its resume up just after it begins to restart ICE, with no word from the gateway. If an offer is open then, it first takes its last answer for that offer's, which has other sections.
+
+**No fix was tried,** and there is no test, since it needs a real browser and a race. The gateway might answer the open offer, which the client's sync carries, but the SDK restarts ICE without waiting for that.
