@@ -1195,11 +1195,15 @@ components:
         id:
           description: Unique for the room's name.
           type: string
+        label:
+          type: string
         layout:
           description: speaker, grid or single. It is empty for the format tracks, and for a recording from before an upgrade was finished.
           type: string
         location:
           description: The folder, or the s3:// URL, under which its files lie. It is set once a recorder has begun.
+          type: string
+        name:
           type: string
         problem:
           description: What is wrong now, or why the recording failed, for people to read.
@@ -1220,6 +1224,10 @@ components:
         stopped:
           format: date-time
           type: string
+        track:
+          description: These three are as in StartRecording.
+          format: int64
+          type: integer
         truncated:
           description: There are more files or holes than are listed here. The file recording.json has them all.
           type: boolean
@@ -1395,9 +1403,19 @@ components:
           description: 'Of the picture, for all formats but tracks: 360, 540, 720 or 1080. The default is 720.'
           format: int64
           type: integer
+        label:
+          description: The app's own note, of up to 256 bytes. Participants never see it.
+          type: string
         layout:
           description: 'For all formats but tracks: speaker, grid or single. The default is speaker.'
           type: string
+        name:
+          description: 'The name of an MP4 file or of that one track''s, without its extension: up to 64 ASCII letters, digits, - and _.'
+          type: string
+        track:
+          description: 'With the format tracks: the id of the only one to record. The recording then stops when that ends.'
+          format: int64
+          type: integer
         url:
           description: Where to send an rtmp stream, with its key. No answer, event or log shows it.
           type: string

@@ -15,11 +15,12 @@ import (
 )
 
 type recorderCommand struct {
-	Name      string   `required:"" help:"A name for logs, which the admin API shows too."`
-	Gateway   []string `required:"" placeholder:"URL" help:"The gateways, or their load balancer, such as https://meet.example.com."`
-	TokenKeys string   `required:"" placeholder:"FILE" help:"A copy of admin/token.keys from 'lantern credentials init'. A changed file is picked up."`
-	Capacity  uint16   `placeholder:"N" help:"How many recordings to take at once. The default is one for each core."`
-	Ops       string   `placeholder:"HOST:PORT" help:"Where to serve /livez, /readyz, /metrics and profiles."`
+	Name        string   `required:"" help:"A name for logs, which the admin API shows too."`
+	Gateway     []string `required:"" placeholder:"URL" help:"The gateways, or their load balancer, such as https://meet.example.com."`
+	TokenKeys   string   `required:"" placeholder:"FILE" help:"A copy of admin/token.keys from 'lantern credentials init'. A changed file is picked up."`
+	Capacity    uint16   `placeholder:"N" help:"How many recordings to take at once. The default is one for each core."`
+	StreamHosts []string `default:"*" placeholder:"HOST" help:"The servers that apps may stream to, such as *.youtube.com, or none. The default is any."`
+	Ops         string   `placeholder:"HOST:PORT" help:"Where to serve /livez, /readyz, /metrics and profiles."`
 
 	storageFlags `embed:""`
 }
@@ -92,7 +93,7 @@ func (c *recorderCommand) Run(ctx context.Context) (err error) {
 	if err := c.check(); err != nil {
 		return err
 	}
-	cfg := recorder.Config{Name: c.Name, Gateways: c.Gateway, FFmpeg: c.FFmpeg, Capacity: cmp.Or(int(c.Capacity), runtime.GOMAXPROCS(0)), Ops: c.Ops}
+	cfg := recorder.Config{Name: c.Name, Gateways: c.Gateway, FFmpeg: c.FFmpeg, StreamHosts: c.StreamHosts, Capacity: cmp.Or(int(c.Capacity), runtime.GOMAXPROCS(0)), Ops: c.Ops}
 	if cfg.Key, err = keyFile("--token-keys", c.TokenKeys); err != nil {
 		return err
 	}

@@ -39,11 +39,14 @@ type recordingsStartCommand struct {
 	URLFile      string `name:"url-file" nonempty:"" placeholder:"FILE" help:"Holds the rtmp:// or rtmps:// URL to stream to, with its key. It may be /dev/stdin."`
 	Height       uint32 `placeholder:"PIXELS" help:"360, 540, 720 or 1080. The default is 720."`
 	Layout       string `nonempty:"" placeholder:"LAYOUT" help:"speaker, grid or single. The default is speaker."`
+	Track        uint32 `placeholder:"ID" help:"Record only this track, until it ends."`
+	Name         string `nonempty:"" placeholder:"NAME" help:"Of the MP4 file or of that track's, without its extension."`
+	Label        string `nonempty:"" placeholder:"TEXT" help:"A note that answers and webhooks repeat."`
 	Wait         bool   `help:"Return only once the meeting is being recorded, and fail if it has a problem before."`
 }
 
 func (c *recordingsStartCommand) Run(ctx context.Context, parent *recordingsCommand) error {
-	wish, r := &adminpb.StartRecording{Format: c.Format, Height: c.Height, Layout: c.Layout}, new(adminpb.Recording)
+	wish, r := &adminpb.StartRecording{Format: c.Format, Height: c.Height, Layout: c.Layout, Track: c.Track, Name: c.Name, Label: c.Label}, new(adminpb.Recording)
 	if c.URLFile != "" {
 		text, err := os.ReadFile(c.URLFile)
 		wish.Url = strings.TrimSpace(string(text))
@@ -132,7 +135,7 @@ func (c *recordingsShowCommand) Run(ctx context.Context, parent *recordingsComma
 func (c *recordingsCommand) print(r *adminpb.Recording) error {
 	return c.show(r, func(row func(...any)) {
 		for _, field := range [][2]string{
-			{"Id", r.GetId()}, {"Format", r.GetFormat()}, {"Layout", r.GetLayout()}, {"State", r.GetState()}, {"Problem", r.GetProblem()}, {"Started", moment(r.GetStarted())},
+			{"Id", r.GetId()}, {"Format", r.GetFormat()}, {"Layout", r.GetLayout()}, {"Label", r.GetLabel()}, {"State", r.GetState()}, {"Problem", r.GetProblem()}, {"Started", moment(r.GetStarted())},
 			{"Started by", r.GetStartedBy()}, {"Stopped", moment(r.GetStopped())}, {"Recorder", r.GetRecorder()}, {"Location", r.GetLocation()},
 		} {
 			if field[1] != "" {

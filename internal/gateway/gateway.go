@@ -29,8 +29,11 @@ import (
 	"github.com/lanternwork/lantern/internal/gateway/admin"
 	"github.com/lanternwork/lantern/internal/gateway/whip"
 	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/livekit/access"
+	"github.com/lanternwork/lantern/internal/livekit/egress"
 	"github.com/lanternwork/lantern/internal/livekit/roomservice"
 	"github.com/lanternwork/lantern/internal/livekit/rtc"
+	"github.com/lanternwork/lantern/internal/livekit/twirp"
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/internal/storeid"
@@ -125,9 +128,9 @@ func run(ctx context.Context, cfg Config, open func(context.Context, net.Listene
 	}
 
 	api := admin.Handler(admin.Config{Gateway: cfg.Name, Store: g.store, Verify: g.verify, Trust: trust, Command: g.command, Sealer: g.credentials})
-	service := roomservice.Config{Keys: g.tokenKeys, API: api}
+	prepare := func(r *http.Request, claims access.Claims) error { return roomservice.Prepare(api, r, claims) }
 	g.livekit, err = rtc.NewServer(rtc.Config{
-		Keys: g.tokenKeys, Opener: g.opener, Sealer: g.credentials, Prepare: service.Prepare, Version: g.version, Isolated: g.health.isolated.Load, Hold: g.hold,
+		Keys: g.tokenKeys, Opener: g.opener, Sealer: g.credentials, Prepare: prepare, Version: g.version, Isolated: g.health.isolated.Load, Hold: g.hold,
 	})
 	if err != nil {
 		return err
@@ -138,7 +141,8 @@ func run(ctx context.Context, cfg Config, open func(context.Context, net.Listene
 	whip.Register(mux, whip.Config{Verify: g.verify, Opener: g.opener})
 	g.livekit.Register(mux)
 	mux.Handle("/v1/", api)
-	mux.Handle("/twirp/", roomservice.Handler(service))
+	services := map[string]twirp.Service{"RoomService": roomservice.Service, "Egress": egress.Service}
+	mux.Handle("/twirp/", twirp.Handler(twirp.Config{Keys: g.tokenKeys, API: api, Services: services}))
 	mux.HandleFunc("GET /readyz", g.serveReadiness)
 	mux.Handle("/", web.Handler())
 	server := &http.Server{

@@ -3,6 +3,10 @@ package recorder
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"net/url"
+	"path"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -71,7 +75,7 @@ func (j *job) capture(p *part) (err error) {
 	wish := j.assigned.Recording
 	director, _ := p.output.(capture.Director)
 	err = capture.Run(j.running, capture.Config{
-		Gateways: j.gateways.inTurn(), Clock: j.clock.now, Director: director, Sink: p,
+		Gateways: j.gateways.inTurn(), Clock: j.clock.now, Director: director, Only: wish.Track, Sink: p,
 		Token: func(connection int) (string, error) {
 			identity := recording.Identity(wish.Id, j.assigned.Part, connection)
 			return j.gateways.sign(token.Claims{Room: j.room, Identity: identity, Name: j.Name, Grants: token.Grants{Subscribe: true, Hidden: true}})
@@ -103,8 +107,25 @@ func (j *job) startOutput(writer *parts.Writer) (output, error) {
 		if cfg.URL == "" {
 			return nil, errors.New("the stream's URL was sealed under a key that the gateways no longer have: start the stream again")
 		}
+		if err := j.checkStreamHost(cfg.URL); err != nil {
+			return nil, err
+		}
 	default:
 		return nil, errors.New("this recorder does not know the format " + wish.Format)
 	}
 	return programme.Start(j.open, cfg), nil
+}
+
+// checkStreamHost fails unless the operator has allowed a stream's server.
+func (cfg Config) checkStreamHost(streamURL string) error {
+	u, err := url.Parse(streamURL)
+	if err != nil {
+		return errors.New("the stream's URL is malformed") // The error would quote its key.
+	}
+	for _, pattern := range cfg.StreamHosts {
+		if matches, _ := path.Match(strings.ToLower(pattern), strings.ToLower(u.Hostname())); matches {
+			return nil
+		}
+	}
+	return fmt.Errorf("the recorder's --stream-hosts does not allow %s", u.Hostname())
 }

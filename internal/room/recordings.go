@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -25,16 +26,18 @@ func (d decision) startRecording(wish *signalpb.StartRecording) *signalpb.Error 
 		return refuse(signalpb.Error_CODE_INVALID, "%v", err)
 	}
 	switch {
-	case d.Version() < version.Layouts && wish.Layout != "":
-		return LayoutTooNew()
-	case d.Version() >= version.Layouts && wish.Layout == "" && wish.Format != recording.Tracks:
+	case d.Version() < version.RecordingOptions && recording.HasOptions(wish):
+		return RecordingOptionsTooNew()
+	case wish.Track != 0 && d.tracks[wish.Track] == nil:
+		return refuse(signalpb.Error_CODE_NOT_FOUND, "the room has no track %d", wish.Track)
+	case d.Version() >= version.RecordingOptions && wish.Layout == "" && wish.Format != recording.Tracks:
 		wish = proto.CloneOf(wish)
 		wish.Layout = recording.Speaker
 	}
 	if refusal := d.checkRecordable(); refusal != nil {
 		return refusal
 	}
-	if err := d.recordings.CheckSpace(); err != nil {
+	if err := d.recordings.CheckSpace(wish); err != nil {
 		return refuse(signalpb.Error_CODE_LIMIT, "%v", err)
 	}
 	// A room's name never has one epoch twice, in this log or in a later one.
@@ -44,15 +47,17 @@ func (d decision) startRecording(wish *signalpb.StartRecording) *signalpb.Error 
 	return nil
 }
 
-// LayoutTooNew is the refusal of a layout that a recorder of the last release would not draw.
-func LayoutTooNew() *signalpb.Error { return TooNew("a recording's layout can be chosen") }
+// RecordingOptionsTooNew is the refusal of what the last release would ignore.
+func RecordingOptionsTooNew() *signalpb.Error {
+	return TooNew("a recording's layout, track, name or label can be chosen")
+}
 
 func (d decision) setRecordingLayout(wish *signalpb.RecordingLayout) *signalpb.Error {
 	if refusal := needs(d.grants.GetModerate(), "moderate"); refusal != nil {
 		return refusal
 	}
-	if d.Version() < version.Layouts {
-		return LayoutTooNew()
+	if d.Version() < version.RecordingOptions {
+		return RecordingOptionsTooNew()
 	}
 	r := d.recordings.Find(wish.GetId())
 	if r == nil {
@@ -89,7 +94,9 @@ func (s *State) RecorderLacks(r *logpb.Recording) bool {
 		}
 	}
 	for id, track := range s.tracks {
-		if !track.Muted && !subscribed[id] && (r.Shown.Format == recording.Tracks || track.Codec == signalpb.Codec_CODEC_OPUS || encrypted(track)) {
+		needed := r.Shown.Format == recording.Tracks && cmp.Or(r.Shown.Track, id) == id ||
+			r.Shown.Format != recording.Tracks && (track.Codec == signalpb.Codec_CODEC_OPUS || encrypted(track))
+		if needed && !track.Muted && !subscribed[id] {
 			return true
 		}
 	}
@@ -102,12 +109,23 @@ func (s *State) owedToRecordings() (entries []*logpb.Entry) {
 	if len(s.recordings) == 0 {
 		return nil
 	}
+	entries = s.owedToEndedTracks()
 	if s.EndedForGood() {
 		entries = s.StopRecordings()
 	}
 	for _, m := range s.Members() {
 		if s.recordings.Stray(m.Participant.Identity) {
 			entries = append(entries, s.Dismiss(m.Participant.Id, signalpb.Leave_REASON_LEFT))
+		}
+	}
+	return entries
+}
+
+// owedToEndedTracks returns the entries that stop the recordings of single tracks which are gone.
+func (s *State) owedToEndedTracks() (entries []*logpb.Entry) {
+	for _, r := range s.recordings {
+		if r.Shown.Track != 0 && s.tracks[r.Shown.Track] == nil && recording.Running(r.Shown.State) {
+			entries = append(entries, recording.Stop(r))
 		}
 	}
 	return entries

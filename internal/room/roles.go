@@ -176,6 +176,9 @@ func (s *State) OwedAfter(event *signalpb.Event) []*logpb.Entry {
 	if leftRoster || removed != "" || event.GetGranted() != nil { //mutant:receivers-follow
 		entries = append(entries, s.owedByReceivers()...)
 	}
+	if leftRoster || event.GetUnpublished() != nil {
+		entries = append(entries, s.owedToEndedTracks()...)
+	}
 	if removed != "" {
 		entries = append(entries, s.owedByRemoval(removed)...)
 	}

@@ -47,8 +47,8 @@ const (
 
 	// FreshSSRCs has every owner give a slot a fresh SSRC when a LiveKit client's gateway asks.
 	FreshSSRCs = 6
-	// Layouts lets a recording have a chosen layout.
-	Layouts = 6
+	// RecordingOptions lets a recording have a chosen layout, one track, a name and a label.
+	RecordingOptions = 6
 	// MovingCalls lets a LiveKit client's call move between gateways.
 	MovingCalls = 6
 	// Recipients lets a message have several.

@@ -33,7 +33,13 @@ type StartRecording struct {
 	// Of the picture, for all formats but tracks: 360, 540, 720 or 1080. The default is 720.
 	Height uint32 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	// For all formats but tracks: speaker, grid or single. The default is speaker.
-	Layout        string `protobuf:"bytes,4,opt,name=layout,proto3" json:"layout,omitempty"`
+	Layout string `protobuf:"bytes,4,opt,name=layout,proto3" json:"layout,omitempty"`
+	// With the format tracks: the id of the only one to record. The recording then stops when that ends.
+	Track uint32 `protobuf:"varint,5,opt,name=track,proto3" json:"track,omitempty"`
+	// The name of an MP4 file or of that one track's, without its extension: up to 64 ASCII letters, digits, - and _.
+	Name string `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
+	// The app's own note, of up to 256 bytes. Participants never see it.
+	Label         string `protobuf:"bytes,7,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +98,27 @@ func (x *StartRecording) GetHeight() uint32 {
 func (x *StartRecording) GetLayout() string {
 	if x != nil {
 		return x.Layout
+	}
+	return ""
+}
+
+func (x *StartRecording) GetTrack() uint32 {
+	if x != nil {
+		return x.Track
+	}
+	return 0
+}
+
+func (x *StartRecording) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StartRecording) GetLabel() string {
+	if x != nil {
+		return x.Label
 	}
 	return ""
 }
@@ -211,7 +238,11 @@ type Recording struct {
 	// There are more files or holes than are listed here. The file recording.json has them all.
 	Truncated bool `protobuf:"varint,13,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	// speaker, grid or single. It is empty for the format tracks, and for a recording from before an upgrade was finished.
-	Layout        string `protobuf:"bytes,14,opt,name=layout,proto3" json:"layout,omitempty"`
+	Layout string `protobuf:"bytes,14,opt,name=layout,proto3" json:"layout,omitempty"`
+	// These three are as in StartRecording.
+	Track         uint32 `protobuf:"varint,15,opt,name=track,proto3" json:"track,omitempty"`
+	Name          string `protobuf:"bytes,16,opt,name=name,proto3" json:"name,omitempty"`
+	Label         string `protobuf:"bytes,17,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +371,27 @@ func (x *Recording) GetTruncated() bool {
 func (x *Recording) GetLayout() string {
 	if x != nil {
 		return x.Layout
+	}
+	return ""
+}
+
+func (x *Recording) GetTrack() uint32 {
+	if x != nil {
+		return x.Track
+	}
+	return 0
+}
+
+func (x *Recording) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Recording) GetLabel() string {
+	if x != nil {
+		return x.Label
 	}
 	return ""
 }
@@ -739,19 +791,22 @@ var File_adminpb_recording_proto protoreflect.FileDescriptor
 
 const file_adminpb_recording_proto_rawDesc = "" +
 	"\n" +
-	"\x17adminpb/recording.proto\x12\rlantern.admin\x1a\x1fgoogle/protobuf/timestamp.proto\"j\n" +
+	"\x17adminpb/recording.proto\x12\rlantern.admin\x1a\x1fgoogle/protobuf/timestamp.proto\"\xaa\x01\n" +
 	"\x0eStartRecording\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\rR\x06height\x12\x16\n" +
-	"\x06layout\x18\x04 \x01(\tR\x06layout\"#\n" +
+	"\x06layout\x18\x04 \x01(\tR\x06layout\x12\x14\n" +
+	"\x05track\x18\x05 \x01(\rR\x05track\x12\x12\n" +
+	"\x04name\x18\x06 \x01(\tR\x04name\x12\x14\n" +
+	"\x05label\x18\a \x01(\tR\x05label\"#\n" +
 	"\tSetLayout\x12\x16\n" +
 	"\x06layout\x18\x01 \x01(\tR\x06layout\"F\n" +
 	"\n" +
 	"Recordings\x128\n" +
 	"\n" +
 	"recordings\x18\x01 \x03(\v2\x18.lantern.admin.RecordingR\n" +
-	"recordings\"\xd2\x03\n" +
+	"recordings\"\x92\x04\n" +
 	"\tRecording\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -768,7 +823,10 @@ const file_adminpb_recording_proto_rawDesc = "" +
 	"\x05files\x18\v \x03(\v2\x1b.lantern.admin.RecordedFileR\x05files\x12)\n" +
 	"\x05holes\x18\f \x03(\v2\x13.lantern.admin.SpanR\x05holes\x12\x1c\n" +
 	"\ttruncated\x18\r \x01(\bR\ttruncated\x12\x16\n" +
-	"\x06layout\x18\x0e \x01(\tR\x06layout\"\xd4\x01\n" +
+	"\x06layout\x18\x0e \x01(\tR\x06layout\x12\x14\n" +
+	"\x05track\x18\x0f \x01(\rR\x05track\x12\x12\n" +
+	"\x04name\x18\x10 \x01(\tR\x04name\x12\x14\n" +
+	"\x05label\x18\x11 \x01(\tR\x05label\"\xd4\x01\n" +
 	"\fRecordedFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12'\n" +

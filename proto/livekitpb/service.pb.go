@@ -786,6 +786,7 @@ type Hook struct {
 	Id          string                 `protobuf:"bytes,6,opt,name=id,proto3" json:"id,omitempty"`
 	CreatedAt   int64                  `protobuf:"varint,7,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	Track       *TrackInfo             `protobuf:"bytes,8,opt,name=track,proto3" json:"track,omitempty"`
+	EgressInfo  *EgressInfo            `protobuf:"bytes,9,opt,name=egress_info,json=egressInfo,proto3" json:"egress_info,omitempty"`
 	// For the events that only lantern has. LiveKit's libraries skip it.
 	Lantern       *adminpb.Notice `protobuf:"bytes,1000,opt,name=lantern,proto3" json:"lantern,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -860,6 +861,13 @@ func (x *Hook) GetCreatedAt() int64 {
 func (x *Hook) GetTrack() *TrackInfo {
 	if x != nil {
 		return x.Track
+	}
+	return nil
+}
+
+func (x *Hook) GetEgressInfo() *EgressInfo {
+	if x != nil {
+		return x.EgressInfo
 	}
 	return nil
 }
@@ -956,7 +964,7 @@ var File_livekitpb_service_proto protoreflect.FileDescriptor
 
 const file_livekitpb_service_proto_rawDesc = "" +
 	"\n" +
-	"\x17livekitpb/service.proto\x12\x0flantern.livekit\x1a\x13adminpb/admin.proto\x1a\x15livekitpb/model.proto\"\xe2\x02\n" +
+	"\x17livekitpb/service.proto\x12\x0flantern.livekit\x1a\x13adminpb/admin.proto\x1a\x16livekitpb/egress.proto\x1a\x15livekitpb/model.proto\"\xe2\x02\n" +
 	"\aNewRoom\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rempty_timeout\x18\x02 \x01(\rR\femptyTimeout\x12)\n" +
@@ -1024,7 +1032,7 @@ const file_livekitpb_service_proto_rawDesc = "" +
 	"\x10destination_sids\x18\x04 \x03(\tR\x0fdestinationSids\x12\x19\n" +
 	"\x05topic\x18\x05 \x01(\tH\x00R\x05topic\x88\x01\x01\x125\n" +
 	"\x16destination_identities\x18\x06 \x03(\tR\x15destinationIdentitiesB\b\n" +
-	"\x06_topic\"\x9e\x02\n" +
+	"\x06_topic\"\xdc\x02\n" +
 	"\x04Hook\x12\x14\n" +
 	"\x05event\x18\x01 \x01(\tR\x05event\x12)\n" +
 	"\x04room\x18\x02 \x01(\v2\x15.lantern.livekit.RoomR\x04room\x12B\n" +
@@ -1032,7 +1040,9 @@ const file_livekitpb_service_proto_rawDesc = "" +
 	"\x02id\x18\x06 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\a \x01(\x03R\tcreatedAt\x120\n" +
-	"\x05track\x18\b \x01(\v2\x1a.lantern.livekit.TrackInfoR\x05track\x120\n" +
+	"\x05track\x18\b \x01(\v2\x1a.lantern.livekit.TrackInfoR\x05track\x12<\n" +
+	"\vegress_info\x18\t \x01(\v2\x1b.lantern.livekit.EgressInfoR\n" +
+	"egressInfo\x120\n" +
 	"\alantern\x18\xe8\a \x01(\v2\x15.lantern.admin.NoticeR\alanternB0Z.github.com/lanternwork/lantern/proto/livekitpbb\x06proto3"
 
 var (
@@ -1069,7 +1079,8 @@ var file_livekitpb_service_proto_goTypes = []any{
 	(*ParticipantInfo)(nil),          // 17: lantern.livekit.ParticipantInfo
 	(*ParticipantPermission)(nil),    // 18: lantern.livekit.ParticipantPermission
 	(*TrackInfo)(nil),                // 19: lantern.livekit.TrackInfo
-	(*adminpb.Notice)(nil),           // 20: lantern.admin.Notice
+	(*EgressInfo)(nil),               // 20: lantern.livekit.EgressInfo
+	(*adminpb.Notice)(nil),           // 21: lantern.admin.Notice
 }
 var file_livekitpb_service_proto_depIdxs = []int32{
 	13, // 0: lantern.livekit.NewRoom.egress:type_name -> lantern.livekit.NewRoom.Unsupported
@@ -1083,12 +1094,13 @@ var file_livekitpb_service_proto_depIdxs = []int32{
 	16, // 8: lantern.livekit.Hook.room:type_name -> lantern.livekit.Room
 	17, // 9: lantern.livekit.Hook.participant:type_name -> lantern.livekit.ParticipantInfo
 	19, // 10: lantern.livekit.Hook.track:type_name -> lantern.livekit.TrackInfo
-	20, // 11: lantern.livekit.Hook.lantern:type_name -> lantern.admin.Notice
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	20, // 11: lantern.livekit.Hook.egress_info:type_name -> lantern.livekit.EgressInfo
+	21, // 12: lantern.livekit.Hook.lantern:type_name -> lantern.admin.Notice
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_livekitpb_service_proto_init() }
@@ -1096,6 +1108,7 @@ func file_livekitpb_service_proto_init() {
 	if File_livekitpb_service_proto != nil {
 		return
 	}
+	file_livekitpb_egress_proto_init()
 	file_livekitpb_model_proto_init()
 	file_livekitpb_service_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}

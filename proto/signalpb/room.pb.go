@@ -1272,7 +1272,11 @@ type StartRecording struct {
 	// For rtmp: the stream's URL, which only gateways can open.
 	SealedUrl []byte `protobuf:"bytes,3,opt,name=sealed_url,json=sealedUrl,proto3" json:"sealed_url,omitempty"`
 	// As in Recording. The default is speaker. From room version 6.
-	Layout        string `protobuf:"bytes,4,opt,name=layout,proto3" json:"layout,omitempty"`
+	Layout string `protobuf:"bytes,4,opt,name=layout,proto3" json:"layout,omitempty"`
+	// These three are as in the admin API. From room version 6.
+	Track         uint32 `protobuf:"varint,5,opt,name=track,proto3" json:"track,omitempty"`
+	Name          string `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
+	Label         string `protobuf:"bytes,7,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1331,6 +1335,27 @@ func (x *StartRecording) GetSealedUrl() []byte {
 func (x *StartRecording) GetLayout() string {
 	if x != nil {
 		return x.Layout
+	}
+	return ""
+}
+
+func (x *StartRecording) GetTrack() uint32 {
+	if x != nil {
+		return x.Track
+	}
+	return 0
+}
+
+func (x *StartRecording) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StartRecording) GetLabel() string {
+	if x != nil {
+		return x.Label
 	}
 	return ""
 }
@@ -4208,13 +4233,16 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
 	"\x06format\x18\x03 \x01(\tR\x06format\x12\x18\n" +
 	"\aproblem\x18\x04 \x01(\tR\aproblem\x12\x16\n" +
-	"\x06layout\x18\x05 \x01(\tR\x06layout\"w\n" +
+	"\x06layout\x18\x05 \x01(\tR\x06layout\"\xb7\x01\n" +
 	"\x0eStartRecording\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x1d\n" +
 	"\n" +
 	"sealed_url\x18\x03 \x01(\fR\tsealedUrl\x12\x16\n" +
-	"\x06layout\x18\x04 \x01(\tR\x06layout\"9\n" +
+	"\x06layout\x18\x04 \x01(\tR\x06layout\x12\x14\n" +
+	"\x05track\x18\x05 \x01(\rR\x05track\x12\x12\n" +
+	"\x04name\x18\x06 \x01(\tR\x04name\x12\x14\n" +
+	"\x05label\x18\a \x01(\tR\x05label\"9\n" +
 	"\x0fRecordingLayout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\tR\x06layout\"\x1f\n" +

@@ -95,7 +95,7 @@ func TestTheServerSDKSignsTokensManagesARoomAndVerifiesWebhooks(t *testing.T) {
 	bob.sees(from, 1, "picture ada")
 	a.gets(fmt.Sprintf(`updateSubscriptions "studio", "bob", [%q], false`, her.Tracks[0].Sid))
 	bob.loses("picture ada")
-	a.gets(`listEgress`, "failed unimplemented", "/recordings")
+	a.gets(`listEgress`, "[]")
 	a.gets(`forge`, "failed unauthenticated")
 
 	// The worker that logs the rest dies, so its successor must describe people and tracks that have gone.

@@ -25,7 +25,10 @@ func (c *call) startRecording() (*adminpb.Recording, error) {
 			return nil, err
 		}
 	}
-	wish := &signalpb.StartRecording{Format: cmp.Or(m.GetFormat(), recording.MP4), Height: m.GetHeight(), Layout: m.GetLayout()}
+	wish := &signalpb.StartRecording{Format: cmp.Or(m.GetFormat(), recording.MP4), Height: m.GetHeight(), Layout: m.GetLayout(), Track: m.GetTrack(), Name: m.GetName(), Label: m.GetLabel()}
+	if wish.Track != 0 {
+		wish.Format = cmp.Or(m.GetFormat(), recording.Tracks)
+	}
 	// An empty url is an unset variable, and must not make a file in place of a stream.
 	if c.rawBody != nil && c.bodyHas("url") {
 		if !isStreamURL(m.GetUrl()) {
@@ -36,16 +39,16 @@ func (c *call) startRecording() (*adminpb.Recording, error) {
 	if err := recording.Check(wish); err != nil {
 		return nil, refusal(signalpb.Error_CODE_INVALID, "%v", err)
 	}
-	if wish.Layout != "" && !c.hasLayouts() {
-		return nil, rejection(room.LayoutTooNew())
+	if recording.HasOptions(wish) && !c.hasRecordingOptions() {
+		return nil, rejection(room.RecordingOptionsTooNew())
 	}
 	return c.changeRecording(&signalpb.Change{Kind: &signalpb.Change_StartRecording{StartRecording: wish}})
 }
 
-// hasLayouts is false while the room's owner may be of the last release, which would ignore one.
-func (c *call) hasLayouts() bool {
+// hasRecordingOptions is false while the room's owner may be of the last release, which would ignore them.
+func (c *call) hasRecordingOptions() bool {
 	shard := c.Store.For(c.room)
-	return !c.Store.Available(shard) || c.Store.Version(shard) >= version.Layouts
+	return !c.Store.Available(shard) || c.Store.Version(shard) >= version.RecordingOptions
 }
 
 func (c *call) setRecordingLayout() (*adminpb.Recording, error) {
@@ -54,8 +57,8 @@ func (c *call) setRecordingLayout() (*adminpb.Recording, error) {
 	if err := c.decode(&m); err != nil {
 		return nil, err
 	}
-	if !c.hasLayouts() {
-		return nil, rejection(room.LayoutTooNew())
+	if !c.hasRecordingOptions() {
+		return nil, rejection(room.RecordingOptionsTooNew())
 	}
 	wish := &signalpb.RecordingLayout{Id: c.PathValue("recording"), Layout: m.GetLayout()}
 	return c.changeRecording(&signalpb.Change{Kind: &signalpb.Change_RecordingLayout{RecordingLayout: wish}})

@@ -65,6 +65,8 @@ type Stay struct {
 type Grants struct {
 	RoomCreate bool `json:"roomCreate,omitempty"`
 	RoomList   bool `json:"roomList,omitempty"`
+	// RoomRecord is for the Egress service, in any room.
+	RoomRecord bool `json:"roomRecord,omitempty"`
 	// RoomAdmin, RoomJoin and the rest hold for Room alone.
 	Room      string `json:"room,omitempty"`
 	RoomAdmin bool   `json:"roomAdmin,omitempty"`

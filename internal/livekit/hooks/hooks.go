@@ -67,6 +67,9 @@ func translate(name string, event webhook.Event) (hooks []*livekitpb.Hook) {
 	if event.Event.GetGranted() != nil { // An app that uses only what LiveKit has gets only its events.
 		return nil
 	}
+	if model.IsEgress(event.Recording) {
+		return []*livekitpb.Hook{egressHook(name, event.Notice)}
+	}
 	if roster == nil {
 		// LiveKit has no such event, or a worker with another format logged it. Its apps pass over a name that they do not know.
 		return []*livekitpb.Hook{{Event: "lantern_" + strings.ReplaceAll(event.Type, ".", "_"), Room: &livekitpb.Room{Name: name}, Lantern: event.Notice}}
@@ -98,6 +101,18 @@ func translate(name string, event webhook.Event) (hooks []*livekitpb.Hook) {
 		hooks = append(hooks, &livekitpb.Hook{Event: "room_finished", Room: room})
 	}
 	return hooks
+}
+
+func egressHook(room string, notice *adminpb.Notice) *livekitpb.Hook {
+	hook := &livekitpb.Hook{Event: "egress_updated", EgressInfo: model.Egress(room, notice.Recording), Lantern: notice}
+	hook.EgressInfo.UpdatedAt = notice.Time.AsTime().UnixNano()
+	switch notice.Type {
+	case "recording.starting":
+		hook.Event = "egress_started"
+	case "recording.finished", "recording.failed":
+		hook.Event = "egress_ended"
+	}
+	return hook
 }
 
 // summaryOf returns a notice with only the summary of somebody whose stay an event has ended, or nil if that has none.

@@ -1,46 +1,41 @@
+// Package roomservice serves LiveKit's room service.
 package roomservice
 
 import (
 	"fmt"
-	"net/http"
 	"net/url"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/gateway/admin"
-	"github.com/lanternwork/lantern/internal/livekit/access"
 	"github.com/lanternwork/lantern/internal/livekit/model"
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/livekit/twirp"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// call is one request whose token is genuine. Each method must check its grants, since ask has them all.
-type call struct {
-	Config
-	request *http.Request
-	claims  access.Claims
+// Service has the calls.
+var Service = twirp.Service{
+	"CreateRoom":          taking((*call).createRoom),
+	"ListRooms":           taking((*call).listRooms),
+	"DeleteRoom":          taking((*call).deleteRoom),
+	"UpdateRoomMetadata":  taking((*call).setMetadata),
+	"ListParticipants":    taking((*call).listParticipants),
+	"GetParticipant":      taking((*call).getParticipant),
+	"RemoveParticipant":   taking((*call).removeParticipant),
+	"MoveParticipant":     taking((*call).moveParticipant),
+	"UpdateParticipant":   taking((*call).updateParticipant),
+	"MutePublishedTrack":  taking((*call).mute),
+	"UpdateSubscriptions": taking((*call).updateSubscriptions),
+	"SendData":            taking((*call).sendData),
 }
 
-func needs(granted bool, grant string) error {
-	if granted {
-		return nil
-	}
-	return refuse("permission_denied", "the token lacks the grant %s", grant)
-}
+type call struct{ *twirp.Call }
 
-func checkName(name string) error {
-	if err := room.CheckName(name); err != nil {
-		return refuse("invalid_argument", "%v", err)
-	}
-	return nil
-}
-
-func (c *call) ask(method, path string, in, out proto.Message) error {
-	api := admin.Client{URL: "http://gateway", Transport: admin.Local{API: c.API, For: c.request, By: "LiveKit key " + c.claims.Issuer, RoomPrefix: c.claims.RoomPrefix}}
-	return api.Call(c.request.Context(), method, path, in, out)
+func taking[Body any](handle func(*call, *Body) (proto.Message, error)) twirp.Method {
+	return twirp.Taking(func(c *twirp.Call, body *Body) (proto.Message, error) { return handle(&call{c}, body) })
 }
 
 // meeting is one as the admin API has described it.
@@ -54,23 +49,17 @@ func (c *call) meetingOf(r *adminpb.Room) *meeting {
 	return &meeting{model.Meeting{Name: r.GetName(), Life: r.GetRoster().GetLife()}, c, r}
 }
 
-// read finds a room's meeting. To LiveKit's apps, a room exists only while one runs.
 func (c *call) read(name string) (*meeting, error) {
-	if err := checkName(name); err != nil {
+	r, err := c.ReadMeeting(name)
+	if err != nil {
 		return nil, err
-	}
-	r := new(adminpb.Room)
-	if err := c.ask(http.MethodGet, admin.Path("rooms", name), nil, r); err != nil {
-		return nil, err
-	} else if r.GetIdle() {
-		return nil, admin.ErrNoRoom
 	}
 	return c.meetingOf(r), nil
 }
 
 // administer is read for a call that needs the room's own grant.
 func (c *call) administer(name string) (*meeting, error) {
-	if err := needs(c.claims.Video.RoomAdmin && c.claims.Video.Room == name, "roomAdmin for this room"); err != nil {
+	if err := twirp.Needs(c.Claims.Video.RoomAdmin && c.Claims.Video.Room == name, "roomAdmin for this room"); err != nil {
 		return nil, err
 	}
 	return c.read(name)
@@ -82,7 +71,7 @@ func (m *meeting) path(route ...string) string {
 }
 
 func (m *meeting) change(method string, body proto.Message, route ...string) error {
-	return m.call.ask(method, m.path(route...), body, new(signalpb.Event))
+	return m.call.Ask(method, m.path(route...), body, new(signalpb.Event))
 }
 
 func (m *meeting) room() *livekitpb.Room {
@@ -109,5 +98,5 @@ func (c *call) find(name, identity string) (*meeting, *signalpb.Participant, err
 			return m, p, nil
 		}
 	}
-	return nil, nil, refuse("not_found", "nobody in the room has the identity %.300q", identity)
+	return nil, nil, twirp.Refuse("not_found", "nobody in the room has the identity %.300q", identity)
 }

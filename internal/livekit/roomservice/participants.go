@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"github.com/lanternwork/lantern/internal/livekit/model"
+	"github.com/lanternwork/lantern/internal/livekit/twirp"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -19,7 +20,7 @@ import (
 func (c *call) listParticipants(wish *livekitpb.AboutRoom) (proto.Message, error) {
 	list := new(livekitpb.ParticipantList)
 	m, err := c.administer(wish.Room)
-	if notFound(err) {
+	if twirp.NotFound(err) {
 		return list, nil
 	} else if err != nil {
 		return nil, err
@@ -44,9 +45,9 @@ func (c *call) removeParticipant(wish *livekitpb.AboutParticipant) (proto.Messag
 	case err != nil:
 		return nil, err
 	case wish.Identity == "":
-		return nil, refuse("invalid_argument", "the identity is empty")
+		return nil, twirp.Refuse("invalid_argument", "the identity is empty")
 	case wish.RevokeTokenTs != 0:
-		return nil, refuse("unimplemented", "a removal always bars the tokens that were issued before it, and takes no other time")
+		return nil, twirp.Refuse("unimplemented", "a removal always bars the tokens that were issued before it, and takes no other time")
 	}
 	if err := m.change(http.MethodDelete, nil, "participants", wish.Identity); err != nil {
 		return nil, err
@@ -56,7 +57,7 @@ func (c *call) removeParticipant(wish *livekitpb.AboutParticipant) (proto.Messag
 }
 
 func (c *call) moveParticipant(wish *livekitpb.ParticipantMove) (proto.Message, error) {
-	if err := needs(c.claims.Video.DestinationRoom == wish.DestinationRoom, "destinationRoom for this destination"); err != nil {
+	if err := twirp.Needs(c.Claims.Video.DestinationRoom == wish.DestinationRoom, "destinationRoom for this destination"); err != nil {
 		return nil, err
 	}
 	m, p, err := c.find(wish.Room, wish.Identity)
@@ -64,11 +65,11 @@ func (c *call) moveParticipant(wish *livekitpb.ParticipantMove) (proto.Message, 
 		return nil, err
 	}
 	var event signalpb.Event
-	switch err = c.ask(http.MethodPost, m.path("move"), &signalpb.Move{To: wish.DestinationRoom, Identities: []string{p.Identity}}, &event); {
+	switch err = c.Ask(http.MethodPost, m.path("move"), &signalpb.Move{To: wish.DestinationRoom, Identities: []string{p.Identity}}, &event); {
 	case event.GetMoveResult().GetStayed() > 0:
-		err = refuse("failed_precondition", "this participant's client cannot follow a move")
+		err = twirp.Refuse("failed_precondition", "this participant's client cannot follow a move")
 	case event.GetMoveResult().GetAbsent() > 0:
-		err = refuse("not_found", "the participant has just left")
+		err = twirp.Refuse("not_found", "the participant has just left")
 	}
 	return new(emptypb.Empty), err
 }
@@ -82,10 +83,10 @@ func (c *call) updateParticipant(wish *livekitpb.ParticipantChange) (proto.Messa
 	values, err := model.Attributes(wish.Name, wish.Metadata, wish.Attributes)
 	switch now := model.Permission(p); {
 	case err != nil:
-		return nil, refuse("invalid_argument", "%v", err)
+		return nil, twirp.Refuse("invalid_argument", "%v", err)
 	case wish.Permission == nil:
 	case wish.Permission.Hidden != now.Hidden:
-		return nil, refuse("unimplemented", "hide or reveal somebody with PATCH /v1/rooms/ROOM/participants/IDENTITY/grants")
+		return nil, twirp.Refuse("unimplemented", "hide or reveal somebody with PATCH /v1/rooms/ROOM/participants/IDENTITY/grants")
 	case wish.Permission.CanUpdateMetadata != now.CanUpdateMetadata:
 		values[model.CanUpdateKey] = fmt.Sprint(wish.Permission.CanUpdateMetadata)
 	}
@@ -116,7 +117,7 @@ func (c *call) updateSubscriptions(wish *livekitpb.SubscriptionChange) (proto.Me
 		return nil, err
 	}
 	if p.Attributes[model.ClientKey] == "" {
-		return nil, refuse("failed_precondition", "this participant is not on one of LiveKit's clients, and chooses her own subscriptions")
+		return nil, twirp.Refuse("failed_precondition", "this participant is not on one of LiveKit's clients, and chooses her own subscriptions")
 	}
 	order := &livekitpb.Subscribe{Sids: wish.TrackSids, Subscribe: wish.Subscribe}
 	for _, group := range wish.ParticipantTracks {
@@ -139,11 +140,11 @@ func (c *call) mute(wish *livekitpb.TrackChange) (proto.Message, error) {
 		case wish.Muted:
 			track.Muted, err = true, m.change(http.MethodPost, nil, "tracks", fmt.Sprint(track.Id), "mute")
 		case track.Muted:
-			err = refuse("failed_precondition", "only its publisher can unmute a track")
+			err = twirp.Refuse("failed_precondition", "only its publisher can unmute a track")
 		}
 		return &livekitpb.ChangedTrack{Track: m.Track(track)}, err
 	}
-	return nil, refuse("not_found", "the participant has no track %.100q", wish.TrackSid)
+	return nil, twirp.Refuse("not_found", "the participant has no track %.100q", wish.TrackSid)
 }
 
 // outlastSecond holds an answer back until the second in which its change was made is over. LiveKit's libraries date
@@ -152,6 +153,6 @@ func (c *call) outlastSecond() {
 	const clockError = 20 * time.Millisecond
 	select {
 	case <-time.After(time.Until(time.Now().Add(clockError).Truncate(time.Second).Add(time.Second + clockError))):
-	case <-c.request.Context().Done():
+	case <-c.Context().Done():
 	}
 }

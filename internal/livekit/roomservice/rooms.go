@@ -2,17 +2,16 @@ package roomservice
 
 import (
 	"cmp"
-	"context"
 	"net/http"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/lanternwork/lantern/internal/gateway/admin"
 	"github.com/lanternwork/lantern/internal/livekit/access"
 	"github.com/lanternwork/lantern/internal/livekit/model"
+	"github.com/lanternwork/lantern/internal/livekit/twirp"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -21,20 +20,18 @@ import (
 const (
 	// defaultEmptyTimeout is how many seconds LiveKit's apps expect a new room to wait for its first participant.
 	defaultEmptyTimeout = 300
-	// atOnce is how many admin calls one request may have under way.
-	atOnce = 16
 )
 
 // createRoom saves nothing, since a LiveKit room's settings end with its meeting.
 func (c *call) createRoom(wish *livekitpb.NewRoom) (proto.Message, error) {
-	if err := needs(c.claims.Video.RoomCreate, "roomCreate"); err != nil {
+	if err := twirp.Needs(c.Claims.Video.RoomCreate, "roomCreate"); err != nil {
 		return nil, err
 	}
 	return c.makeRoom(wish)
 }
 
 // Prepare starts a meeting with the settings of a token that may join it, unless the token has none or the meeting is running.
-func (cfg Config) Prepare(r *http.Request, claims access.Claims) error {
+func Prepare(api http.Handler, r *http.Request, claims access.Claims) error {
 	settings := claims.RoomConfig
 	wish := &livekitpb.NewRoom{
 		MaxParticipants: settings.MaxParticipants, EmptyTimeout: settings.EmptyTimeout, DepartureTimeout: settings.DepartureTimeout, Metadata: settings.Metadata,
@@ -42,10 +39,10 @@ func (cfg Config) Prepare(r *http.Request, claims access.Claims) error {
 	if proto.Size(wish) == 0 {
 		return nil
 	}
-	c := &call{Config: cfg, request: r, claims: claims}
+	c := &call{twirp.NewCall(api, r, claims)}
 	wish.Name = claims.Video.Room
 	_, err := c.read(wish.Name)
-	if notFound(err) {
+	if twirp.NotFound(err) {
 		_, err = c.makeRoom(wish)
 	}
 	return err
@@ -53,7 +50,7 @@ func (cfg Config) Prepare(r *http.Request, claims access.Claims) error {
 
 func (c *call) makeRoom(wish *livekitpb.NewRoom) (proto.Message, error) {
 	if wish.Egress != nil || len(wish.Agents) > 0 || wish.RoomPreset != "" {
-		return nil, refuse("unimplemented", "lantern does not implement a room's egress, agents or preset")
+		return nil, twirp.Refuse("unimplemented", "lantern does not implement a room's egress, agents or preset")
 	}
 	policy, err := c.arrivalPolicy(wish)
 	if err != nil {
@@ -69,7 +66,7 @@ func (c *call) makeRoom(wish *livekitpb.NewRoom) (proto.Message, error) {
 	if wish.Metadata != "" {
 		settings.Metadata = &wish.Metadata
 	}
-	err = c.ask(http.MethodPost, admin.Path("rooms"), settings, made)
+	err = c.Ask(http.MethodPost, admin.Path("rooms"), settings, made)
 	return c.meetingOf(made).room(), err
 }
 
@@ -80,7 +77,7 @@ func (c *call) arrivalPolicy(wish *livekitpb.NewRoom) (*signalpb.Policy, error) 
 	}
 	var present adminpb.Room
 	if wish.Name != "" {
-		if err := c.ask(http.MethodGet, admin.Path("rooms", wish.Name), nil, &present); err != nil && !notFound(err) {
+		if err := c.Ask(http.MethodGet, admin.Path("rooms", wish.Name), nil, &present); err != nil && !twirp.NotFound(err) {
 			return nil, err
 		}
 	}
@@ -88,21 +85,19 @@ func (c *call) arrivalPolicy(wish *livekitpb.NewRoom) (*signalpb.Policy, error) 
 }
 
 func (c *call) listRooms(wish *livekitpb.RoomNames) (proto.Message, error) {
-	if err := needs(c.claims.Video.RoomList, "roomList"); err != nil {
+	if err := twirp.Needs(c.Claims.Video.RoomList, "roomList"); err != nil {
 		return nil, err
 	}
 	names := slices.Compact(slices.Sorted(slices.Values(wish.Names)))
 	if len(names) == 0 {
-		var all adminpb.Rooms
-		if err := c.ask(http.MethodGet, admin.Path("rooms"), nil, &all); err != nil {
+		all, err := c.RoomNames()
+		if err != nil {
 			return nil, err
 		}
-		for _, r := range all.Rooms {
-			names = append(names, r.Name)
-		}
+		names = all
 	}
 	rooms := make([]*livekitpb.Room, len(names))
-	err := forEach(names, func(i int, name string) error {
+	err := twirp.ForEach(names, func(i int, name string) error {
 		m, err := c.read(name)
 		if err == nil {
 			rooms[i] = m.room()
@@ -112,26 +107,11 @@ func (c *call) listRooms(wish *livekitpb.RoomNames) (proto.Message, error) {
 	return &livekitpb.RoomList{Rooms: slices.DeleteFunc(rooms, func(r *livekitpb.Room) bool { return r == nil })}, err
 }
 
-// forEach passes over the names that are not found, and begins no more calls after any other error.
-func forEach(names []string, do func(i int, name string) error) error {
-	calls, failed := errgroup.WithContext(context.Background())
-	calls.SetLimit(atOnce)
-	for i := 0; i < len(names) && failed.Err() == nil; i++ {
-		calls.Go(func() error {
-			if err := do(i, names[i]); !notFound(err) {
-				return err
-			}
-			return nil
-		})
-	}
-	return calls.Wait()
-}
-
 func (c *call) deleteRoom(wish *livekitpb.AboutRoom) (proto.Message, error) {
-	if err := cmp.Or(needs(c.claims.Video.RoomCreate, "roomCreate"), checkName(wish.Room)); err != nil {
+	if err := cmp.Or(twirp.Needs(c.Claims.Video.RoomCreate, "roomCreate"), twirp.CheckName(wish.Room)); err != nil {
 		return nil, err
 	}
-	return new(emptypb.Empty), c.ask(http.MethodPost, admin.Path("rooms", wish.Room, "end"), nil, new(signalpb.Event))
+	return new(emptypb.Empty), c.Ask(http.MethodPost, admin.Path("rooms", wish.Room, "end"), nil, new(signalpb.Event))
 }
 
 func (c *call) setMetadata(wish *livekitpb.AboutRoom) (proto.Message, error) {
@@ -162,5 +142,5 @@ func (c *call) sendData(wish *livekitpb.DataToSend) (proto.Message, error) {
 			recipients = append(recipients, p.Identity)
 		}
 	}
-	return new(emptypb.Empty), forEach(recipients, func(_ int, identity string) error { return send(&identity) })
+	return new(emptypb.Empty), twirp.ForEach(recipients, func(_ int, identity string) error { return send(&identity) })
 }

@@ -34,7 +34,9 @@ type Config struct {
 	Clock func() time.Time
 	// Director is nil to capture the best layer of every track.
 	Director Director
-	Sink     Sink
+	// Only is the id of the one track to capture, or 0.
+	Only uint32
+	Sink Sink
 }
 
 // Sink takes what is captured. Its methods are called one at a time, and must not wait.

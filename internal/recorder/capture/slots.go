@@ -120,6 +120,9 @@ func (c *capture) plan(roster *signalpb.Roster) (subscriptions []subscription, e
 	}
 	encrypted := false
 	for _, t := range roster.Tracks {
+		if c.Only != 0 && t.Id != c.Only {
+			continue
+		}
 		if t.Encryption != signalpb.Encryption_ENCRYPTION_NONE {
 			encrypted = true
 			continue

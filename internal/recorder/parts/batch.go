@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwork/lantern/internal/room/recording"
 )
 
 const (
@@ -97,7 +99,7 @@ func (r *round) try(ctx context.Context, place Place) error {
 	if err := place.Update(ctx, place.path(partsFolder, described.Name, manifestFile), r.last.advance); err != nil || len(described.SegmentsMs) == 0 {
 		return err
 	}
-	return place.Update(ctx, place.path(playlistFile), described.extend)
+	return place.Update(ctx, place.path(recording.PlaylistFile), described.extend)
 }
 
 // persist tries until it succeeds, or ctx ends.

@@ -15,7 +15,7 @@ import (
 	"github.com/lanternwork/lantern/proto/adminpb"
 )
 
-const planFile, resultFile = "plan.json", "recording.json"
+const planFile = "plan.json"
 
 // finisher joins a recording's parts.
 type finisher struct {
@@ -30,7 +30,7 @@ type finisher struct {
 // may die at any point: the first plan that is stored holds for all, and no finished file is written twice.
 func Finish(ctx context.Context, place Place, stopped *adminpb.Recording, ffmpeg string) (*adminpb.Recording, error) {
 	f := &finisher{Place: place, recording: stopped, ffmpeg: ffmpeg}
-	encoded, err := f.once(ctx, f.path(resultFile), f.assemble)
+	encoded, err := f.once(ctx, f.path(recording.ResultFile), f.assemble)
 	if errors.Is(err, errEmpty) {
 		return &adminpb.Recording{Problem: err.Error()}, nil
 	} else if err != nil {

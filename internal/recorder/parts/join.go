@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwork/lantern/internal/recorder/matroska"
+	"github.com/lanternwork/lantern/internal/room/recording"
 	"github.com/lanternwork/lantern/proto/adminpb"
 )
 
@@ -25,6 +26,9 @@ func (f *finisher) joinTracks(ctx context.Context) ([]*adminpb.RecordedFile, err
 		for id, share := range part.Tracks {
 			if files[id] == nil {
 				file := &adminpb.RecordedFile{Name: share.Name, Track: id, Identity: share.Identity, Source: share.Source}
+				if name := recording.PlainName(f.recording.Name); name != "" && id == f.recording.Track {
+					file.Name = name + ".mkv"
+				}
 				files[id] = file
 				joins.Go(func() error { return f.joinTrack(ctx, file) })
 			}
@@ -104,9 +108,9 @@ func (f *finisher) programme(name string) (shares []file, described *adminpb.Rec
 }
 
 func (f *finisher) endPlaylist(ctx context.Context) ([]*adminpb.RecordedFile, error) {
-	_, described, _ := f.programme(playlistFile)
+	_, described, _ := f.programme(recording.PlaylistFile)
 	playlist := finishedPlaylist(f.parts)
-	err := f.Update(ctx, f.path(playlistFile), func(old []byte) []byte {
+	err := f.Update(ctx, f.path(recording.PlaylistFile), func(old []byte) []byte {
 		if bytes.HasSuffix(old, []byte(playlistEnd)) {
 			return nil
 		}

@@ -28,7 +28,7 @@ type Place struct {
 
 // PlaceOf returns that of a room's recording.
 func PlaceOf(s storage.Storage, room, id string) Place {
-	return Place{Storage: s, room: room, folder: path.Join(roomFolder(room), plain(id))}
+	return Place{Storage: s, room: room, folder: path.Join(roomFolder(room), recording.PlainName(id))}
 }
 
 // String returns where people can find the recording.

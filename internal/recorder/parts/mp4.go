@@ -15,12 +15,12 @@ import (
 
 	"github.com/lanternwork/lantern/internal/recorder/ffmpeg"
 	"github.com/lanternwork/lantern/internal/recorder/programme"
+	"github.com/lanternwork/lantern/internal/room/recording"
 	"github.com/lanternwork/lantern/proto/adminpb"
 )
 
-const mp4File = "recording.mp4"
-
 func (f *finisher) makeMP4(ctx context.Context) ([]*adminpb.RecordedFile, error) {
+	mp4File := cmp.Or(recording.PlainName(f.recording.Name), "recording") + ".mp4"
 	shares, described, length := f.programme(mp4File)
 	size, err := f.ensure(ctx, mp4File, func() error {
 		// The file has no name, so that it goes even if the recorder dies.

@@ -9,7 +9,6 @@ import (
 // The playlist is the one file that a recording's recorders all write, so that its viewers keep one URL.
 // Each part's lines follow a comment with its name. RFC 8216 has the rest.
 const (
-	playlistFile = "index.m3u8"
 	playlistHead = "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:2\n#EXT-X-PLAYLIST-TYPE:EVENT\n#EXT-X-INDEPENDENT-SEGMENTS\n"
 	playlistEnd  = "#EXT-X-ENDLIST\n"
 	partMark     = "# part "

@@ -22,6 +22,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/disk"
 	"github.com/lanternwork/lantern/internal/recorder/storage"
+	"github.com/lanternwork/lantern/internal/room/recording"
 )
 
 const spoolEvery, batchSuffix = retryAfter / 4, ".batch"
@@ -179,7 +180,7 @@ func (p *spooledPart) read() ([]batch, error) {
 
 // storeSpooled stores the batches that follow a part's manifest.
 func storeSpooled(ctx context.Context, place Place, part string, queue []batch) error {
-	for _, name := range []string{place.path(partsFolder, planFile), place.path(resultFile)} {
+	for _, name := range []string{place.path(partsFolder, planFile), place.path(recording.ResultFile)} {
 		if _, err := place.Size(ctx, name); err == nil {
 			return storeLate(ctx, place, queue)
 		} else if !errors.Is(err, fs.ErrNotExist) {

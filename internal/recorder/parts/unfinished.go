@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/lanternwork/lantern/internal/recorder/storage"
+	"github.com/lanternwork/lantern/internal/room/recording"
 	"github.com/lanternwork/lantern/proto/adminpb"
 )
 
@@ -58,7 +59,7 @@ func UnfinishedAt(ctx context.Context, s storage.Storage, location string) (Unfi
 }
 
 func readUnfinished(ctx context.Context, place Place) (Unfinished, error) {
-	if _, err := place.Read(ctx, place.path(resultFile)); err == nil {
+	if _, err := place.Read(ctx, place.path(recording.ResultFile)); err == nil {
 		return Unfinished{}, errNoParts
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return Unfinished{}, err

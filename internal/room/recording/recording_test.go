@@ -12,7 +12,7 @@ import (
 
 func TestNoRecordingIsForgottenBeforeItIsOver(t *testing.T) {
 	var l List
-	for i := 0; l.CheckSpace() == nil; i++ {
+	for i := 0; l.CheckSpace(nil) == nil; i++ {
 		id := fmt.Sprint(i)
 		l = l.With(Start(id, "", &signalpb.StartRecording{Format: RTMP, SealedUrl: []byte("key")}))
 		l = l.With(l.Report(&adminpb.RecorderReport{Holder: uint64(i + 1)}))
@@ -23,7 +23,7 @@ func TestNoRecordingIsForgottenBeforeItIsOver(t *testing.T) {
 		t.Fatalf("there are %d recordings, among them %v", len(l), l[5])
 	}
 	l = l.With(Overdue(l[5], finishPatience+time.Second))
-	if l[5].Shown.State != Failed || l.CheckSpace() != nil {
+	if l[5].Shown.State != Failed || l.CheckSpace(nil) != nil {
 		t.Fatalf("after a day, one is %v", l[5])
 	}
 	l = l.With(Start("new", "", &signalpb.StartRecording{Format: MP4}))
@@ -34,7 +34,7 @@ func TestNoRecordingIsForgottenBeforeItIsOver(t *testing.T) {
 
 func TestAMeetingHasFewRecordingsAtOnce(t *testing.T) {
 	var l List
-	for l.CheckSpace() == nil {
+	for l.CheckSpace(nil) == nil {
 		l = l.With(Start(fmt.Sprint(len(l)), "", &signalpb.StartRecording{Format: MP4}))
 	}
 	if len(l) != maxRunning {

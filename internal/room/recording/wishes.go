@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// maxRunning is how many recordings and streams a meeting may have at once.
+	// maxRunning is how many recordings and streams a meeting may have at once, besides those of single tracks.
 	maxRunning    = 4
+	maxLabel      = 256
 	defaultHeight = 720
 )
 
@@ -28,10 +29,23 @@ func Check(wish *signalpb.StartRecording) error {
 		return errors.New("the format tracks takes no height, since it keeps each track as it was sent")
 	case !slices.Contains([]uint32{0, 360, 540, 720, 1080}, wish.Height):
 		return errors.New("the height must be 360, 540, 720 or 1080")
+	case wish.Track != 0 && format != Tracks:
+		return errors.New("only the format tracks takes a track")
+	case wish.Name != "" && format != MP4 && wish.Track == 0:
+		return errors.New("only the format mp4 and a single track take a name")
+	case PlainName(wish.Name) != wish.Name:
+		return errors.New("a name has up to 64 ASCII letters, digits, - and _, and does not begin with -")
+	case len(wish.Label) > maxLabel:
+		return fmt.Errorf("a label has up to %d bytes", maxLabel)
 	case wish.Layout != "":
 		return checkLayout(format, wish.Layout)
 	}
 	return nil
+}
+
+// HasOptions reports whether a wish has any that the last release would ignore.
+func HasOptions(wish *signalpb.StartRecording) bool {
+	return wish.Layout != "" || wish.Track != 0 || wish.Name != "" || wish.Label != ""
 }
 
 func checkLayout(format, layout string) error {
@@ -56,9 +70,10 @@ func SetLayout(r *logpb.Recording, layout string) (*logpb.Entry, error) {
 }
 
 // CheckSpace says why the list can take no further recording, if it cannot.
-func (l List) CheckSpace() error {
+func (l List) CheckSpace(wish *signalpb.StartRecording) error {
+	running := slices.DeleteFunc(slices.Clone(l), func(r *logpb.Recording) bool { return !Running(r.Shown.State) || r.Shown.Track != 0 })
 	switch {
-	case len(l.Announced()) >= maxRunning:
+	case len(running) >= maxRunning && wish.GetTrack() == 0:
 		return fmt.Errorf("a meeting may have %d recordings and streams at once", maxRunning)
 	case len(l) >= maxListed && !slices.ContainsFunc(l, isOver):
 		return fmt.Errorf("the room has %d recordings that are yet to be finished", maxListed)
@@ -68,7 +83,7 @@ func (l List) CheckSpace() error {
 
 // Start returns the entry that starts a recording, for a wish that has passed Check.
 func Start(id, by string, wish *signalpb.StartRecording) *logpb.Entry {
-	shown := &adminpb.Recording{Id: id, State: Starting, Format: wish.Format, Layout: wish.Layout, StartedBy: by}
+	shown := &adminpb.Recording{Id: id, State: Starting, Format: wish.Format, Layout: wish.Layout, Track: wish.Track, Name: wish.Name, Label: wish.Label, StartedBy: by}
 	if wish.Format != Tracks {
 		shown.Height = cmp.Or(wish.Height, defaultHeight)
 	}

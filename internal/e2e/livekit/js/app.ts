@@ -21,6 +21,7 @@ const server = createServer(async (request, response) => {
 await once(server, "listening");
 
 const rooms = new RoomServiceClient(url, key, secret);
+const egress = new EgressClient(url, key, secret);
 const others = {
   token(room: string, identity: string) {
     const token = new AccessToken(key, secret, { identity, metadata: `of ${identity}` });
@@ -28,12 +29,11 @@ const others = {
     return token.toJwt();
   },
   setDown: (value: boolean) => (down = value),
-  listEgress: () => new EgressClient(url, key, secret).listEgress(),
   forge: () => new RoomServiceClient(url, key, `not ${secret}`).listRooms(),
 };
 for await (const line of createInterface(process.stdin)) {
   const [name = "", ...words] = line.split(" ");
-  const target = name in others ? others : rooms;
+  const target = [others, egress].find((each) => name in each) ?? rooms;
   try {
     say(
       "answer",

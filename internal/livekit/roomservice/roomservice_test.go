@@ -14,9 +14,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/livekit/access"
+	"github.com/lanternwork/lantern/internal/livekit/twirp"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/token"
 )
+
+const jsonType, protobufType = "application/json", "application/protobuf"
 
 var key = token.Key{ID: "key", Secret: bytes.Repeat([]byte("s"), token.MinSecret)}
 
@@ -30,13 +33,13 @@ func post(grants access.Grants, name, contentType string, body []byte) (answer *
 	signed, _ := access.Sign(key, access.Claims{RegisteredClaims: jwt.RegisteredClaims{ExpiresAt: jwt.NewNumericDate(time.Now().Add(time.Hour))}, Video: grants})
 	request, answer := httptest.NewRequest(http.MethodPost, "/twirp/livekit.RoomService/"+name, bytes.NewReader(body)), httptest.NewRecorder()
 	request.Header = http.Header{"Authorization": {"Bearer " + signed}, "Content-Type": {contentType}}
-	Handler(Config{Keys: func() []token.Key { return []token.Key{key} }, API: api}).ServeHTTP(answer, request)
+	twirp.Handler(twirp.Config{Services: map[string]twirp.Service{"RoomService": Service}, Keys: func() []token.Key { return []token.Key{key} }, API: api}).ServeHTTP(answer, request)
 	return answer, count.Load()
 }
 
 func TestEachCallNeedsItsOwnGrant(t *testing.T) {
 	needed := map[string]string{"CreateRoom": "create", "DeleteRoom": "create", "ListRooms": "list"}
-	for name := range methods {
+	for name := range Service {
 		for grant, grants := range map[string]access.Grants{
 			"create": {RoomCreate: true}, "list": {RoomList: true}, "": {RoomAdmin: true, Room: "board", DestinationRoom: "booth"},
 			"join": {RoomJoin: true, Room: "board"}, "another room": {RoomAdmin: true, Room: "lobby"}, "no room": {RoomAdmin: true},
@@ -66,7 +69,7 @@ func TestACallInProtobufIsAnsweredInProtobuf(t *testing.T) {
 }
 
 func FuzzAnyBodyIsAnsweredOrRefused(f *testing.F) {
-	names := slices.Sorted(maps.Keys(methods))
+	names := slices.Sorted(maps.Keys(Service))
 	for i := range names {
 		f.Add(uint(i), true, []byte(`{"room": "board", "identity": "ada", "permission": {}, "destination_sids": ["x"], "names": ["", ".."]}`))
 		f.Add(uint(i), false, []byte("\x0a\x05board\x12\x02.."))

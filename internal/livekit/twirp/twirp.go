@@ -1,6 +1,6 @@
-// Package roomservice serves LiveKit's room service by Twirp. Each of its calls becomes one or more of
-// the admin API's, which has all the rules. Only what LiveKit's tokens allow is decided here.
-package roomservice
+// Package twirp serves the calls of LiveKit's server libraries. Each becomes one or more of
+// the admin API's, which has all the rules. Only what LiveKit's tokens allow is decided by a service.
+package twirp
 
 import (
 	"cmp"
@@ -27,35 +27,27 @@ const (
 	jsonType, protobufType = "application/json", "application/protobuf"
 )
 
-// Config is what the service needs of its gateway.
+// Config is what the services need of its gateway.
 type Config struct {
 	Keys func() []token.Key
 	// API is the admin API.
 	API http.Handler
+	// Services are by their names, such as RoomService.
+	Services map[string]Service
 }
 
-type method func(c *call, decode func(proto.Message) error) (proto.Message, error)
+// Service has its methods by their names.
+type Service map[string]Method
 
-var methods = map[string]method{
-	"CreateRoom":          taking((*call).createRoom),
-	"ListRooms":           taking((*call).listRooms),
-	"DeleteRoom":          taking((*call).deleteRoom),
-	"UpdateRoomMetadata":  taking((*call).setMetadata),
-	"ListParticipants":    taking((*call).listParticipants),
-	"GetParticipant":      taking((*call).getParticipant),
-	"RemoveParticipant":   taking((*call).removeParticipant),
-	"MoveParticipant":     taking((*call).moveParticipant),
-	"UpdateParticipant":   taking((*call).updateParticipant),
-	"MutePublishedTrack":  taking((*call).mute),
-	"UpdateSubscriptions": taking((*call).updateSubscriptions),
-	"SendData":            taking((*call).sendData),
-}
+// Method answers one kind of call.
+type Method func(c *Call, decode func(proto.Message) error) (proto.Message, error)
 
-func taking[Body any](handle func(*call, *Body) (proto.Message, error)) method {
-	return func(c *call, decode func(proto.Message) error) (proto.Message, error) {
+// Taking returns the method that passes a call's body to handle.
+func Taking[Body any](handle func(*Call, *Body) (proto.Message, error)) Method {
+	return func(c *Call, decode func(proto.Message) error) (proto.Message, error) {
 		body := new(Body)
 		if err := decode(any(body).(proto.Message)); err != nil {
-			return nil, refuse("malformed", "the body is not what this call takes: %v", err)
+			return nil, Refuse("malformed", "the body is not what this call takes: %v", err)
 		}
 		return handle(c, body)
 	}
@@ -79,28 +71,27 @@ func Handler(cfg Config) http.Handler {
 }
 
 func (cfg Config) serve(r *http.Request, contentType string) ([]byte, error) {
-	handle := methods[strings.TrimPrefix(r.URL.Path, "/twirp/livekit.RoomService/")]
+	service, method, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/twirp/livekit."), "/")
+	handle := cfg.Services[service][method]
 	switch {
-	case handle == nil && strings.HasPrefix(r.URL.Path, "/twirp/livekit.Egress/"):
-		return nil, refuse("unimplemented", "lantern has no Egress service: record or stream with POST /v1/rooms/ROOM/recordings")
 	case handle == nil:
-		return nil, refuse("unimplemented", "lantern does not implement %.200q", strings.TrimPrefix(r.URL.Path, "/twirp/"))
+		return nil, Refuse("unimplemented", "lantern does not implement %.200q", strings.TrimPrefix(r.URL.Path, "/twirp/"))
 	case r.Method != http.MethodPost || contentType != jsonType && contentType != protobufType:
-		return nil, refuse("bad_route", "a call is a POST of %s or %s", jsonType, protobufType)
+		return nil, Refuse("bad_route", "a call is a POST of %s or %s", jsonType, protobufType)
 	}
 	claims, err := access.Verify(cfg.Keys(), bearer.Token(r), time.Now())
 	if err != nil {
-		return nil, refuse("unauthenticated", "%v", err)
+		return nil, Refuse("unauthenticated", "%v", err)
 	}
 	body, err := io.ReadAll(io.LimitReader(r.Body, maxBody+1))
 	if err != nil || len(body) > maxBody {
-		return nil, refuse("malformed", "the body was cut short, or is over %d bytes", maxBody)
+		return nil, Refuse("malformed", "the body was cut short, or is over %d bytes", maxBody)
 	}
 	decode, encode := proto.Unmarshal, proto.Marshal
 	if contentType == jsonType {
 		decode, encode = protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal, protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal
 	}
-	answer, err := handle(&call{Config: cfg, request: r, claims: claims}, func(m proto.Message) error { return decode(body, m) })
+	answer, err := handle(NewCall(cfg.API, r, claims), func(m proto.Message) error { return decode(body, m) })
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +106,8 @@ type failure struct {
 
 func (f *failure) Error() string { return f.Message }
 
-func refuse(code, format string, args ...any) error {
+// Refuse returns an error with one of Twirp's codes.
+func Refuse(code, format string, args ...any) error {
 	return &failure{code, fmt.Sprintf(format, args...)}
 }
 
@@ -141,4 +133,5 @@ func explain(err error) *failure {
 	return &failure{cmp.Or(codes[cmp.Or(refused, &admin.Error{}).Status], "internal"), err.Error()}
 }
 
-func notFound(err error) bool { return err != nil && explain(err).Code == "not_found" }
+// NotFound reports whether an error has that code.
+func NotFound(err error) bool { return err != nil && explain(err).Code == "not_found" }

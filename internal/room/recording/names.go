@@ -1,0 +1,18 @@
+package recording
+
+import "strings"
+
+// A finished recording has its description in ResultFile. PlaylistFile is that of the format HLS.
+const ResultFile, PlaylistFile = "recording.json", "index.m3u8"
+
+// PlainName returns the start of a text in the characters that are safe in every file system, bucket, URL and shell.
+func PlainName(text string) string {
+	const longest = 64
+	text = strings.Map(func(r rune) rune {
+		if 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z' || '0' <= r && r <= '9' || r == '-' {
+			return r
+		}
+		return '_'
+	}, text)
+	return strings.TrimLeft(text[:min(len(text), longest)], "-")
+}
