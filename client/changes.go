@@ -126,7 +126,7 @@ func (q requester) Deny(identity string) *Request {
 	return q.Submit(&signalpb.Change{Kind: &signalpb.Change_Admit{Admit: &signalpb.Admit{Identity: identity, Deny: true}}})
 }
 
-// StartRecording has the meeting recorded as "mp4", "hls" or "tracks". It needs the moderate grant.
+// StartRecording has the meeting recorded as "mp4", "hls", "m4a", "ogg" or "tracks". It needs the moderate grant.
 // The event that answers it has the recording's id.
 func (q requester) StartRecording(format string) *Request {
 	return q.Submit(&signalpb.Change{Kind: &signalpb.Change_StartRecording{StartRecording: &signalpb.StartRecording{Format: format}}})

@@ -1198,7 +1198,7 @@ components:
         label:
           type: string
         layout:
-          description: speaker, grid or single. It is empty for the format tracks, and for a recording from before an upgrade was finished.
+          description: speaker, grid or single. It is empty for the formats that draw no picture, and for a recording from before an upgrade was finished.
           type: string
         location:
           description: The folder, or the s3:// URL, under which its files lie. It is set once a recorder has begun.
@@ -1397,20 +1397,20 @@ components:
     admin.StartRecording:
       properties:
         format:
-          description: mp4, hls, rtmp or tracks. The default is rtmp if there is a url, and otherwise mp4.
+          description: mp4, hls, rtmp, m4a, ogg or tracks. The default is rtmp if there is a url, and otherwise mp4.
           type: string
         height:
-          description: 'Of the picture, for all formats but tracks: 360, 540, 720 or 1080. The default is 720.'
+          description: 'Of the picture, for mp4, hls and rtmp: 360, 540, 720 or 1080. The default is 720.'
           format: int64
           type: integer
         label:
           description: The app's own note, of up to 256 bytes. Participants never see it.
           type: string
         layout:
-          description: 'For all formats but tracks: speaker, grid or single. The default is speaker.'
+          description: 'For mp4, hls and rtmp: speaker, grid or single. The default is speaker.'
           type: string
         name:
-          description: 'The name of an MP4 file or of that one track''s, without its extension: up to 64 ASCII letters, digits, - and _.'
+          description: 'The name of the file, if there is only one, without its extension: up to 64 ASCII letters, digits, - and _.'
           type: string
         track:
           description: 'With the format tracks: the id of the only one to record. The recording then stops when that ends.'
@@ -2047,12 +2047,12 @@ components:
       description: Recording is what participants are told of a recording, or of a stream that leaves the room.
       properties:
         format:
-          description: mp4, hls, rtmp or tracks.
+          description: mp4, hls, rtmp, m4a, ogg or tracks.
           type: string
         id:
           type: string
         layout:
-          description: speaker, grid or single. It is empty for the format tracks.
+          description: speaker, grid or single. It is empty for the formats that draw no picture.
           type: string
         problem:
           description: What is wrong with it now, or why it has failed, in words that name no server or folder.

@@ -24,6 +24,7 @@ would let one customer take the names in another's folder. So a bucket is refuse
 
 A stream is the other way to write somewhere. `--stream-hosts` limits it in the recorder, which is the process that connects. Its default allows any host, since the last release did.
 
-## Not done
+## Sound alone
 
-`audio_only` is the most used of the refused settings. It needs a programme with no picture, whose segments are cut by sound.
+`audio_only` is what apps with voice agents ask for. A programme of sound alone would need its own way to cut segments and to join parts, and the present way took three tries to get right.
+So it keeps a black picture of 64 by 36, asks for no video, and drops the picture when it is finished. An Ogg file is then made from the AAC, which costs a second lossy encoding.

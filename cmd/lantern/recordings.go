@@ -35,7 +35,7 @@ type recordingArgument struct {
 
 type recordingsStartCommand struct {
 	roomArgument `embed:""`
-	Format       string `nonempty:"" placeholder:"FORMAT" help:"mp4, hls, rtmp or tracks. The default is mp4, or rtmp with --url-file."`
+	Format       string `nonempty:"" placeholder:"FORMAT" help:"mp4, hls, rtmp, m4a, ogg or tracks. The default is mp4, or rtmp with --url-file."`
 	URLFile      string `name:"url-file" nonempty:"" placeholder:"FILE" help:"Holds the rtmp:// or rtmps:// URL to stream to, with its key. It may be /dev/stdin."`
 	Height       uint32 `placeholder:"PIXELS" help:"360, 540, 720 or 1080. The default is 720."`
 	Layout       string `nonempty:"" placeholder:"LAYOUT" help:"speaker, grid or single. The default is speaker."`

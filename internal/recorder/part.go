@@ -100,6 +100,8 @@ func (j *job) startOutput(writer *parts.Writer) (output, error) {
 		return parts.NewTracks(writer, wish.Started.AsTime(), j.assigned.Now.AsTime()), nil
 	case recording.MP4:
 		cfg.Segment = writer.AppendProgramme
+	case recording.M4A, recording.Ogg:
+		cfg.Segment, cfg.Height = writer.AppendProgramme, 0
 	case recording.HLS:
 		cfg.Segment = writer.AddSegment
 	case recording.RTMP:

@@ -30,7 +30,7 @@ func (d decision) startRecording(wish *signalpb.StartRecording) *signalpb.Error 
 		return RecordingOptionsTooNew()
 	case wish.Track != 0 && d.tracks[wish.Track] == nil:
 		return refuse(signalpb.Error_CODE_NOT_FOUND, "the room has no track %d", wish.Track)
-	case d.Version() >= version.RecordingOptions && wish.Layout == "" && wish.Format != recording.Tracks:
+	case d.Version() >= version.RecordingOptions && wish.Layout == "" && recording.HasPicture(wish.Format):
 		wish = proto.CloneOf(wish)
 		wish.Layout = recording.Speaker
 	}
@@ -49,7 +49,7 @@ func (d decision) startRecording(wish *signalpb.StartRecording) *signalpb.Error 
 
 // RecordingOptionsTooNew is the refusal of what the last release would ignore.
 func RecordingOptionsTooNew() *signalpb.Error {
-	return TooNew("a recording's layout, track, name or label can be chosen")
+	return TooNew("a recording can have a layout, a track, a name, a label or only sound")
 }
 
 func (d decision) setRecordingLayout(wish *signalpb.RecordingLayout) *signalpb.Error {
@@ -124,7 +124,8 @@ func (s *State) owedToRecordings() (entries []*logpb.Entry) {
 // owedToEndedTracks returns the entries that stop the recordings of single tracks which are gone.
 func (s *State) owedToEndedTracks() (entries []*logpb.Entry) {
 	for _, r := range s.recordings {
-		if r.Shown.Track != 0 && s.tracks[r.Shown.Track] == nil && recording.Running(r.Shown.State) {
+		if r.Shown.Track != 0 && recording.Running(r.Shown.State) &&
+			s.tracks[r.Shown.Track] == nil { //mutant:recording-follows-track
 			entries = append(entries, recording.Stop(r))
 		}
 	}

@@ -81,6 +81,7 @@ var mutants = []mutant{
 	{"only its holder changes a recording", TestARecorderThatIsReplacedCanChangeNothing, "expectation", edits{mutate.False("recording-holder")}},
 	{"a recorder joins only for its own part", TestARecorderIsInTheRoomOnlyWhileEverybodyIsTold, "expectation", edits{mutate.False("stray-recorder")}},
 	{"a recorder is put out with its recording", TestARecorderIsInTheRoomOnlyWhileEverybodyIsTold, "expectation", edits{mutate.False("enforce-recordings")}},
+	{"a track's recording stops with it", TestALayoutAndATracksRecordingOutlastTheirOwner, "expectation", edits{mutate.False("recording-follows-track")}},
 	{"a recording keeps its log until it is over", TestARecordingOutlastsItsMeetingUntilItIsOver, "expectation", edits{mutate.Zero("recording-keeps-log")}},
 	{"an empty meeting waits out its timeout", TestAMeetingWaitsOutABreakout, "expectation", edits{mutate.True("empty-timeout")}},
 	{"a saved room's log goes on from the last one's timeline", TestRandomSchedulesOfSavedRooms, "P1", edits{mutate.False("inherit-timeline")}},

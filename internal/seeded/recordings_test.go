@@ -3,6 +3,7 @@
 package seeded
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -139,5 +140,24 @@ func TestARecordingOutlastsItsMeetingUntilItIsOver(t *testing.T) {
 		expect(t, "the state after its result", d.report(result).GetRecording().GetState(), recording.Finished)
 		d.w.Run(9 * time.Minute)
 		d.awaitNoLog()
+	})
+}
+
+func TestALayoutAndATracksRecordingOutlastTheirOwner(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		pass := d.pass("bob")
+		pass.Transport.OpusPayloadType = 111
+		bob, id := d.join(pass), d.record()
+		bob.ask(`publish {source: SOURCE_MICROPHONE codec: CODEC_OPUS mid: "0" layers {}}`)
+		track := d.state().Tracks()[0].Id
+		d.admin(fmt.Sprintf(`start_recording {format: "tracks" track: %d}`, track))
+		d.admin(`recording_layout {layout: "grid" id: "` + id + `"}`)
+		d.move((*Worker).Kill)
+		bob = bob.resume()
+		expect(t, "the layout", d.state().Roster().Recordings[0].Layout, recording.Grid)
+		expect(t, "recordings", len(d.state().Roster().Recordings), 2)
+		bob.ask(fmt.Sprintf(`unpublish {track: %d}`, track))
+		d.w.Run(time.Second)
+		expect(t, "recordings after the track", len(d.state().Roster().Recordings), 1)
 	})
 }

@@ -26,17 +26,17 @@ const (
 
 type StartRecording struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// mp4, hls, rtmp or tracks. The default is rtmp if there is a url, and otherwise mp4.
+	// mp4, hls, rtmp, m4a, ogg or tracks. The default is rtmp if there is a url, and otherwise mp4.
 	Format string `protobuf:"bytes,1,opt,name=format,proto3" json:"format,omitempty"`
 	// Where to send an rtmp stream, with its key. No answer, event or log shows it.
 	Url string `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
-	// Of the picture, for all formats but tracks: 360, 540, 720 or 1080. The default is 720.
+	// Of the picture, for mp4, hls and rtmp: 360, 540, 720 or 1080. The default is 720.
 	Height uint32 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
-	// For all formats but tracks: speaker, grid or single. The default is speaker.
+	// For mp4, hls and rtmp: speaker, grid or single. The default is speaker.
 	Layout string `protobuf:"bytes,4,opt,name=layout,proto3" json:"layout,omitempty"`
 	// With the format tracks: the id of the only one to record. The recording then stops when that ends.
 	Track uint32 `protobuf:"varint,5,opt,name=track,proto3" json:"track,omitempty"`
-	// The name of an MP4 file or of that one track's, without its extension: up to 64 ASCII letters, digits, - and _.
+	// The name of the file, if there is only one, without its extension: up to 64 ASCII letters, digits, - and _.
 	Name string `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
 	// The app's own note, of up to 256 bytes. Participants never see it.
 	Label         string `protobuf:"bytes,7,opt,name=label,proto3" json:"label,omitempty"`
@@ -237,7 +237,7 @@ type Recording struct {
 	Holes []*Span         `protobuf:"bytes,12,rep,name=holes,proto3" json:"holes,omitempty"`
 	// There are more files or holes than are listed here. The file recording.json has them all.
 	Truncated bool `protobuf:"varint,13,opt,name=truncated,proto3" json:"truncated,omitempty"`
-	// speaker, grid or single. It is empty for the format tracks, and for a recording from before an upgrade was finished.
+	// speaker, grid or single. It is empty for the formats that draw no picture, and for a recording from before an upgrade was finished.
 	Layout string `protobuf:"bytes,14,opt,name=layout,proto3" json:"layout,omitempty"`
 	// These three are as in StartRecording.
 	Track         uint32 `protobuf:"varint,15,opt,name=track,proto3" json:"track,omitempty"`

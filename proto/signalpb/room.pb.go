@@ -1187,11 +1187,11 @@ type Recording struct {
 	// starting, active or interrupted. An event with any other state takes the recording out of the roster.
 	// A recorder is sent media only while its recording is in the roster.
 	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	// mp4, hls, rtmp or tracks.
+	// mp4, hls, rtmp, m4a, ogg or tracks.
 	Format string `protobuf:"bytes,3,opt,name=format,proto3" json:"format,omitempty"`
 	// What is wrong with it now, or why it has failed, in words that name no server or folder.
 	Problem string `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
-	// speaker, grid or single. It is empty for the format tracks.
+	// speaker, grid or single. It is empty for the formats that draw no picture.
 	Layout        string `protobuf:"bytes,5,opt,name=layout,proto3" json:"layout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1267,7 +1267,7 @@ type StartRecording struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in Recording. Only the admin API can ask for rtmp.
 	Format string `protobuf:"bytes,1,opt,name=format,proto3" json:"format,omitempty"`
-	// Of the picture, for all formats but tracks: 360, 540, 720 or 1080. The default is 720.
+	// Of the picture, for mp4, hls and rtmp: 360, 540, 720 or 1080. The default is 720.
 	Height uint32 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	// For rtmp: the stream's URL, which only gateways can open.
 	SealedUrl []byte `protobuf:"bytes,3,opt,name=sealed_url,json=sealedUrl,proto3" json:"sealed_url,omitempty"`

@@ -51,7 +51,8 @@ func TestEgressRecordsARoomAndATrackThroughARecordersCrash(t *testing.T) {
 				FileResults                       []struct{ Location string }
 			}
 		}
-		s.check(json.Unmarshal([]byte(ended.text[strings.Index(ended.text, "{"):]), &hook))
+		_, body, _ := strings.Cut(ended.text, "{")
+		s.check(json.Unmarshal([]byte("{"+body), &hook))
 		info := hook.EgressInfo
 		if info.Status != "EGRESS_COMPLETE" || len(info.FileResults) != 1 || !strings.Contains(info.Details, "missing") || !strings.HasPrefix(info.RoomID, "RM_") {
 			t.Fatalf("an egress ended as %s", ended.text)

@@ -67,14 +67,7 @@ func TestALayoutIsChangedWhileRecordingAndOutlastsTheRecorder(t *testing.T) {
 	}
 	check(t, setLayout(ids[0], "grid"))
 	check(t, m.host.SetRecordingLayout(ids[1], "grid").Wait(m.deadline()))
-	m.addRecorder()
-	time.Sleep(5 * time.Second)
-	check(t, m.cluster.Process("rec1").Kill())
-	for _, id := range ids {
-		await(t, "the next recorder", func() bool { types, _ := m.hooks(id); return strings.Count(types, "active") == 2 })
-	}
-	time.Sleep(2 * time.Second)
-	m.stop(ids...)
+	m.killRecorderAfter(5*time.Second, ids...)
 	for _, id := range ids {
 		r := m.awaitEnd(id, "starting active interrupted active finishing finished")
 		// Ada's picture reaches this place as the speaker's, and Bob's only in the grid.
@@ -83,4 +76,36 @@ func TestALayoutIsChangedWhileRecordingAndOutlastsTheRecorder(t *testing.T) {
 			t.Errorf("%s shows %q, and has the layout %q", r.Format, scenes(colours), r.Layout)
 		}
 	}
+}
+
+func TestSoundAloneIsRecordedThroughARecordersCrash(t *testing.T) {
+	t.Parallel()
+	m := newMeeting(t, cluster.Config{Recorders: 1}, nil)
+	m.converse()
+	ids := []string{m.start(&adminpb.StartRecording{Format: "m4a"}), m.start(&adminpb.StartRecording{Format: "ogg"})}
+	m.awaitState("active", ids...)
+	m.killRecorderAfter(4*time.Second, ids...)
+	for _, id := range ids {
+		r := m.awaitEnd(id, "starting active interrupted active finishing finished")
+		file, whole := filepath.Join(r.Location, "recording."+r.Format), r.Stopped.AsTime().Sub(r.Started.AsTime())
+		for _, hole := range r.Holes {
+			whole -= hole.To.AsTime().Sub(hole.From.AsTime())
+		}
+		streams, sounds := run(t, "ffprobe", "-show_entries", "stream=codec_type", "-of", "csv=p=0", file), listen(t, file)
+		if heard := min(lasts(sounds(adaPitch), true), lasts(sounds(bobPitch), true)); heard < whole-2*time.Second || string(streams) != "audio\n" {
+			t.Errorf("%s has the streams %q, and %v of %v", r.Format, streams, heard, whole)
+		}
+	}
+}
+
+// killRecorderAfter stops the recordings once the next recorder has had them for 2 s.
+func (m *meeting) killRecorderAfter(wait time.Duration, ids ...string) {
+	m.addRecorder()
+	time.Sleep(wait)
+	check(m, m.cluster.Process("rec1").Kill())
+	for _, id := range ids {
+		await(m, "the next recorder", func() bool { types, _ := m.hooks(id); return strings.Count(types, "active") == 2 })
+	}
+	time.Sleep(2 * time.Second)
+	m.stop(ids...)
 }

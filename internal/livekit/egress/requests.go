@@ -54,17 +54,23 @@ func compositeWish(r *livekitpb.CompositeEgress) (*adminpb.StartRecording, error
 	}
 	err := cmp.Or(
 		unless(r.CustomBaseUrl != "", "custom web layouts, since it runs no browser: leave out custom_base_url"),
-		unless(r.AudioOnly || r.VideoOnly || r.AudioMixing != 0, "audio_only, video_only or audio_mixing: record the whole room, or each track"),
+		unless(r.VideoOnly || r.AudioMixing != 0, "video_only or audio_mixing: record the whole room, or each track"),
+		unless(r.AudioOnly && len(files) == 0, "audio_only for streams or segments"),
 		unless(len(r.ImageOutputs) > 0, "image outputs"),
 		unless(len(r.Webhooks) > 0, "webhooks for one request: they go to the cluster's endpoint"),
 		unless(len(files)+len(urls)+len(playlists) > 1, "egress with several outputs or URLs: start one for each"),
-		badLayout, badEncoding)
+	)
+	if r.AudioOnly && len(files) > 0 {
+		format, badType := soundFormat(files[0])
+		return &adminpb.StartRecording{Format: format, Name: files[0].Filepath}, cmp.Or(err, checkPlace(files[0], files[0].Filepath), badType)
+	}
+	err = cmp.Or(err, badLayout, badEncoding)
 	wish := &adminpb.StartRecording{Layout: layout, Height: height}
 	switch {
 	case len(files) > 0:
 		wish.Format, wish.Name = recording.MP4, files[0].Filepath
 		isMP4 := files[0].FileType <= livekitpb.EgressFile_MP4 && !slices.Contains([]string{".ogg", ".mp3"}, path.Ext(wish.Name))
-		return wish, cmp.Or(err, checkPlace(files[0], wish.Name), unless(!isMP4, "file type but MP4"))
+		return wish, cmp.Or(err, checkPlace(files[0], wish.Name), unless(!isMP4, "file type but MP4, unless it is audio_only"))
 	case len(playlists) > 0:
 		wish.Format = recording.HLS
 		return wish, cmp.Or(err, checkPlace(playlists[0], ""), unless(playlists[0].LivePlaylistName != "", "live_playlist_name: the one playlist grows during the meeting"))
@@ -73,6 +79,17 @@ func compositeWish(r *livekitpb.CompositeEgress) (*adminpb.StartRecording, error
 		return wish, err
 	}
 	return nil, cmp.Or(err, twirp.Refuse("invalid_argument", "the request has no output"))
+}
+
+// soundFormat takes Ogg unless the request says otherwise, as LiveKit does.
+func soundFormat(file *livekitpb.EgressFile) (string, error) {
+	switch extension := path.Ext(file.Filepath); {
+	case file.FileType == livekitpb.EgressFile_MP3 || extension == ".mp3":
+		return "", unless(true, "MP3 files: ask for OGG or MP4")
+	case file.FileType == livekitpb.EgressFile_MP4 || extension == ".mp4" || extension == ".m4a":
+		return recording.M4A, nil
+	}
+	return recording.Ogg, nil
 }
 
 // listed returns a request's list of outputs, or else the one that older libraries send.

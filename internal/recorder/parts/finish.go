@@ -109,7 +109,7 @@ func (f *finisher) assemble(ctx context.Context) ([]byte, error) {
 	case recording.HLS:
 		result.Files, err = f.endPlaylist(ctx)
 	default:
-		result.Files, err = f.makeMP4(ctx)
+		result.Files, err = f.makeProgramme(ctx)
 	}
 	return admin.JSON(result), err
 }

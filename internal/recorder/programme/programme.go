@@ -24,7 +24,8 @@ import (
 )
 
 const (
-	frameRate = 30
+	frameRate   = 30
+	blankHeight = 36
 	// delay is how long a frame has to arrive. A worker resends, and its successor fetches, up to a second.
 	delay = time.Second
 	// maxLag is how far the programme may fall behind before its capture ends, so that another recorder can go on.
@@ -41,6 +42,7 @@ var ErrBehind = fmt.Errorf("the encoder is over %v behind: the recorder needs mo
 // Config describes a programme. It has either a URL or Segment.
 type Config struct {
 	FFmpeg string
+	// Height is 0 for sound alone. The programme then has a tiny black picture, by whose keyframes it is cut.
 	Height int
 	// ID is the recording's. It has Layout unless the roster shows another.
 	ID, Layout string
@@ -61,8 +63,9 @@ func (cfg Config) width() int { return cfg.Height * 16 / 9 }
 // Programme is a capture.Sink and a capture.Director. It begins at the first Tick.
 type Programme struct {
 	Config
-	ctx    context.Context
-	cancel context.CancelCauseFunc
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	soundOnly bool
 	// done has the outcome of the encoding.
 	done         chan error
 	pictures     *pictures
@@ -86,7 +89,9 @@ type Programme struct {
 
 // Start starts the encoder. The caller must call Close.
 func Start(ctx context.Context, cfg Config) *Programme {
-	p := &Programme{Config: cfg, done: make(chan error, 1), mixer: newMixer(), moved: sync.NewCond(new(sync.Mutex))}
+	soundOnly := cfg.Height == 0
+	cfg.Height = cmp.Or(cfg.Height, blankHeight)
+	p := &Programme{Config: cfg, soundOnly: soundOnly, done: make(chan error, 1), mixer: newMixer(), moved: sync.NewCond(new(sync.Mutex))}
 	p.ctx, p.cancel = context.WithCancelCause(ctx)
 	p.pictures = newPictures(p.ctx, cfg)
 	p.director.Canvas = p.pictures.canvas.size()
@@ -101,6 +106,9 @@ func Start(ctx context.Context, cfg Config) *Programme {
 
 // Direct implements capture.Director.
 func (p *Programme) Direct(roster *signalpb.Roster, loudest uint32) map[uint32]int {
+	if p.soundOnly {
+		return nil
+	}
 	for _, r := range roster.Recordings {
 		if r.Id == p.ID {
 			p.layout = r.Layout

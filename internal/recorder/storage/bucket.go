@@ -23,7 +23,8 @@ import (
 const piecesAtOnce = 16
 
 var contentTypes = map[string]string{
-	".mp4": "video/mp4", ".mkv": "video/x-matroska", ".ts": "video/mp2t", ".m3u8": "application/vnd.apple.mpegurl", ".json": "application/json",
+	".mp4": "video/mp4", ".m4a": "audio/mp4", ".ogg": "audio/ogg",
+	".mkv": "video/x-matroska", ".ts": "video/mp2t", ".m3u8": "application/vnd.apple.mpegurl", ".json": "application/json",
 }
 
 // BucketConfig names a place in a bucket.

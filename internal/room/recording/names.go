@@ -3,7 +3,10 @@ package recording
 import "strings"
 
 // A finished recording has its description in ResultFile. PlaylistFile is that of the format HLS.
-const ResultFile, PlaylistFile = "recording.json", "index.m3u8"
+const (
+	ResultFile   = "recording.json"
+	PlaylistFile = "index.m3u8"
+)
 
 // PlainName returns the start of a text in the characters that are safe in every file system, bucket, URL and shell.
 func PlainName(text string) string {

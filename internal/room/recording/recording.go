@@ -33,8 +33,16 @@ const (
 	MP4    = "mp4"
 	HLS    = "hls"
 	RTMP   = "rtmp"
+	M4A    = "m4a"
+	Ogg    = "ogg"
 	Tracks = "tracks"
 )
+
+// SoundOnly reports whether a format is a programme with no picture.
+func SoundOnly(format string) bool { return format == M4A || format == Ogg }
+
+// HasPicture reports whether a format has a height and a layout.
+func HasPicture(format string) bool { return format != Tracks && !SoundOnly(format) }
 
 // The layouts of a programme. A recording that has none is drawn as Speaker.
 const (

@@ -21,18 +21,18 @@ const (
 // Check says why no room would start this recording, if none would.
 func Check(wish *signalpb.StartRecording) error {
 	switch format := wish.GetFormat(); {
-	case !slices.Contains([]string{MP4, HLS, RTMP, Tracks}, format):
-		return errors.New("the format must be mp4, hls, rtmp or tracks")
+	case !slices.Contains([]string{MP4, HLS, RTMP, M4A, Ogg, Tracks}, format):
+		return errors.New("the format must be mp4, hls, rtmp, m4a, ogg or tracks")
 	case (format == RTMP) != (len(wish.SealedUrl) > 0):
 		return errors.New("the format rtmp needs a url, and no other takes one")
-	case format == Tracks && wish.Height != 0:
-		return errors.New("the format tracks takes no height, since it keeps each track as it was sent")
+	case !HasPicture(format) && wish.Height != 0:
+		return fmt.Errorf("the format %s takes no height, since it draws no picture", format)
 	case !slices.Contains([]uint32{0, 360, 540, 720, 1080}, wish.Height):
 		return errors.New("the height must be 360, 540, 720 or 1080")
 	case wish.Track != 0 && format != Tracks:
 		return errors.New("only the format tracks takes a track")
-	case wish.Name != "" && format != MP4 && wish.Track == 0:
-		return errors.New("only the format mp4 and a single track take a name")
+	case wish.Name != "" && format != MP4 && !SoundOnly(format) && wish.Track == 0:
+		return errors.New("only a recording that makes one file takes a name")
 	case PlainName(wish.Name) != wish.Name:
 		return errors.New("a name has up to 64 ASCII letters, digits, - and _, and does not begin with -")
 	case len(wish.Label) > maxLabel:
@@ -43,15 +43,15 @@ func Check(wish *signalpb.StartRecording) error {
 	return nil
 }
 
-// HasOptions reports whether a wish has any that the last release would ignore.
+// HasOptions reports whether a wish has any that the last release would ignore or refuse.
 func HasOptions(wish *signalpb.StartRecording) bool {
-	return wish.Layout != "" || wish.Track != 0 || wish.Name != "" || wish.Label != ""
+	return SoundOnly(wish.Format) || wish.Layout != "" || wish.Track != 0 || wish.Name != "" || wish.Label != ""
 }
 
 func checkLayout(format, layout string) error {
 	switch {
-	case format == Tracks:
-		return errors.New("the format tracks takes no layout, since it keeps each track as it was sent")
+	case !HasPicture(format):
+		return fmt.Errorf("the format %s takes no layout, since it draws no picture", format)
 	case !slices.Contains([]string{Speaker, Grid, Single}, layout):
 		return errors.New("the layout must be speaker, grid or single")
 	}
@@ -84,7 +84,7 @@ func (l List) CheckSpace(wish *signalpb.StartRecording) error {
 // Start returns the entry that starts a recording, for a wish that has passed Check.
 func Start(id, by string, wish *signalpb.StartRecording) *logpb.Entry {
 	shown := &adminpb.Recording{Id: id, State: Starting, Format: wish.Format, Layout: wish.Layout, Track: wish.Track, Name: wish.Name, Label: wish.Label, StartedBy: by}
-	if wish.Format != Tracks {
+	if HasPicture(wish.Format) {
 		shown.Height = cmp.Or(wish.Height, defaultHeight)
 	}
 	return entryOf(&logpb.Recording{Shown: shown, SealedUrl: wish.SealedUrl})

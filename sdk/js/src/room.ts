@@ -344,8 +344,8 @@ export class Room extends Emitter<RoomEvents> {
   }
 
   /** For moderators: has the meeting recorded. The new recording is in `recordings` once this resolves. */
-  async startRecording(format: "mp4" | "hls" | "tracks" = "mp4"): Promise<void> {
-    checkChoice("format", format, ["mp4", "hls", "tracks"]);
+  async startRecording(format: Exclude<Recording["format"], "rtmp"> = "mp4"): Promise<void> {
+    checkChoice("format", format, ["mp4", "hls", "m4a", "ogg", "tracks"]);
     await this.#change({ case: "startRecording", value: { format } });
   }
 

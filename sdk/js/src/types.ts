@@ -101,8 +101,8 @@ export interface Recording {
   readonly id: string;
   /** In the other two states nothing is being kept, and that can change at any moment. */
   readonly state: "active" | "starting" | "interrupted";
-  readonly format: "mp4" | "hls" | "rtmp" | "tracks";
-  /** Undefined for the format tracks. */
+  readonly format: "mp4" | "hls" | "rtmp" | "m4a" | "ogg" | "tracks";
+  /** Undefined for the formats that draw no picture. */
   readonly layout?: RecordingLayout;
   /** What is wrong with it now, such as tracks that it leaves out, or "". */
   readonly problem: string;

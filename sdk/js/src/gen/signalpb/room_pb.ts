@@ -459,7 +459,7 @@ export type Recording = Message<"lantern.signal.Recording"> & {
   state: string;
 
   /**
-   * mp4, hls, rtmp or tracks.
+   * mp4, hls, rtmp, m4a, ogg or tracks.
    *
    * @generated from field: string format = 3;
    */
@@ -473,7 +473,7 @@ export type Recording = Message<"lantern.signal.Recording"> & {
   problem: string;
 
   /**
-   * speaker, grid or single. It is empty for the format tracks.
+   * speaker, grid or single. It is empty for the formats that draw no picture.
    *
    * @generated from field: string layout = 5;
    */
@@ -501,7 +501,7 @@ export type StartRecording = Message<"lantern.signal.StartRecording"> & {
   format: string;
 
   /**
-   * Of the picture, for all formats but tracks: 360, 540, 720 or 1080. The default is 720.
+   * Of the picture, for mp4, hls and rtmp: 360, 540, 720 or 1080. The default is 720.
    *
    * @generated from field: uint32 height = 2;
    */
