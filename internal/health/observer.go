@@ -154,9 +154,19 @@ func (x *watched) hear(now time.Time) {
 // is sent them rarely, it asks for one, and then waits no longer than the other.
 func (w *Observer) Doubt(now time.Time, id uint64) {
 	// A heartbeat that has just come answers the question, and must not be followed by a verdict.
-	if x := w.find(id); x != nil && now.Sub(x.heard) > doubtAfter && x.due.After(now.Add(-doubtAfter)) {
-		x.due, x.wanted = now.Add(-doubtAfter), true
+	if x := w.find(id); x != nil && now.Sub(x.heard) > doubtAfter && x.ask(now.Add(-doubtAfter)) {
+		x.wanted = true
 	}
+}
+
+// ask has the worker's silence count from a round trip after some time, and reports whether that is sooner than before.
+func (x *watched) ask(at time.Time) bool {
+	due := at.Add(x.roundTrip())
+	sooner := due.Before(x.due)
+	if sooner {
+		x.due = due
+	}
+	return sooner
 }
 
 // Unread records that a worker's link is left unread. Its heartbeats then wait

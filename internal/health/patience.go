@@ -40,7 +40,9 @@ func (x *watched) patience(now time.Time, habit time.Duration) time.Duration {
 	for _, s := range x.silences {
 		jitter = min(jitter, s.jitter)
 	}
-	return max(QuickAfter, min(max(habit, jitterFactor*jitter), FailAfter), x.ownPatience())
+	// The first probe leaves when the silence is reported, and a few must have had time to be answered.
+	probed := min(SuspectAfter+4*urgentProbeEvery+x.roundTrip(), MaxPatience) //mutant:probe-distance
+	return max(QuickAfter, probed, min(max(habit, jitterFactor*jitter), FailAfter), x.ownPatience())
 }
 
 // habit is the patience that the fleet's machines commonly ask for.

@@ -25,7 +25,7 @@ const (
 	ProbeEvery = 2 * time.Second
 
 	// A suspect is probed every urgentProbeEvery. It must leave urgentProbes in a row
-	// unanswered, which takes longer than its polling and a round trip within a region.
+	// unanswered, which takes longer than its polling.
 	urgentProbeEvery = 5 * time.Millisecond
 	urgentProbes     = 6
 	// A worker whose TCP heartbeat is lateBy overdue is probed at that interval, too.
@@ -42,6 +42,9 @@ type suspicion struct {
 	silences map[uint64]silence
 	// probed is when the last probe was sent, and answered when the last one that was answered was.
 	probed, answered time.Time
+	// roundTrips are the times that the last few answers took, newest first. Timed is when the newest's probe was sent.
+	roundTrips [4]time.Duration
+	timed      time.Time
 	// unanswered counts the urgent probes since the worker was last heard.
 	unanswered int
 	// suspectedSince is when the present silence began.
@@ -117,6 +120,7 @@ func (w *Observer) Probe(now time.Time) Probes {
 		if stalled {
 			x.unanswered = 0
 		}
+		x.timeAnswer(now)
 		began := x.assess(now, habit, &probes)
 		every := ProbeEvery
 		switch late := now.Sub(x.due); {
@@ -138,9 +142,27 @@ func (w *Observer) Probe(now time.Time) Probes {
 				x.unanswered++
 			}
 		}
+		if x.probed.After(x.answered) && now.Sub(x.probed) < MaxPatience { // Its answer is timed when it is read.
+			probes.Rest = min(probes.Rest, urgentProbeEvery)
+		}
 	}
 	return probes
 }
+
+func (x *watched) timeAnswer(now time.Time) {
+	if !x.answered.After(x.timed) {
+		return
+	}
+	took := now.Sub(x.answered)
+	if x.timed.IsZero() {
+		x.roundTrips = [...]time.Duration{took, took, took, took}
+	}
+	copy(x.roundTrips[1:], x.roundTrips[:])
+	x.roundTrips[0], x.timed = took, x.answered
+}
+
+// roundTrip leaves out the answers that a stall at either end has held up.
+func (x *watched) roundTrip() time.Duration { return min(slices.Min(x.roundTrips[:]), MaxPatience) }
 
 // assess follows one worker's silence from its start to its end, and reports whether it has just begun.
 func (x *watched) assess(now time.Time, habit func() time.Duration, probes *Probes) (began bool) {
@@ -153,6 +175,8 @@ func (x *watched) assess(now time.Time, habit func() time.Duration, probes *Prob
 	began = !x.Suspected
 	if began {
 		x.Suspected, x.suspectedSince, x.Patience = true, since, x.patience(now, habit())
+		// Its observers soon forget a dead worker, whose next rare heartbeat might not be due by then.
+		x.ask(since) //mutant:suspect-is-due
 		probes.Ping, probes.Suspects, probes.Alarm = append(probes.Ping, x.ID), append(probes.Suspects, x.ID), true
 	}
 	if !x.Overdue && x.unanswered >= urgentProbes && now.Sub(since) >= x.Patience {

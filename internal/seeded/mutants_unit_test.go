@@ -35,6 +35,14 @@ var unitMutants = []struct {
 
 	{"a worker that is short of memory refuses bulk", "gateway", "TestAWorkerThatIsShortOfMemoryRefusesHeavySenders", edits{mutate.False("worker-memory")}},
 
+	// Distance between servers.
+	{"a candidate waits for distant votes", "store", "TestDistantNodesBecomeReadyAndReplaceALeader", edits{mutate.Value("election-distance", "1")}},
+	{"a node waits for distant peers", "store", "TestDistantNodesBecomeReadyAndReplaceALeader", edits{mutate.Value("peer-distance", "0 * ($)")}},
+	{"a leader waits for distant answers", "store", "TestARoundTripThatLeapsMakesChangesSlowAndIsNoOutage", edits{mutate.False("excuse-followers")}},
+	{"of two requests that cross, one wins", "store", "TestAnElectionAcrossRegionsTakesOneRound", edits{mutate.False("crossed-votes")}},
+	{"a distant suspect has time to answer", "health", "TestADistantWorkerHasTimeToAnswerAfterAShortStall", edits{mutate.Value("probe-distance", "0 * ($)")}},
+	{"a suspect's heartbeat is due", "health", "TestADeadWorkerStaysLostOnceItsObserversHaveForgottenIt", edits{mutate.Skip("suspect-is-due")}},
+
 	// Restores.
 	{"a log goes on only with a proof that its branch is the present one", "store/member", "TestRandomSchedulesOfRestores", edits{mutate.False("rival-branch")}},
 	{"branches are neither ranked by chance nor trusted", "store/member", "TestRandomSchedulesOfRestores", edits{mutate.False("rival-branch"), mutate.False("history-follows-clock")}},

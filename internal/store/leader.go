@@ -207,8 +207,10 @@ func (l *leader) startRound(writer *batchlog.Writer) {
 	l.alarmed = false
 	l.chores(now)
 	l.term.Begin(now, l.clock.at(now))
+	// A follower's clock is set by commits, which reach it after one and a half round trips. Its report takes another half.
+	reportLag := 2 * l.member.Raft().RoundTrip()
 	for node, report := range l.observer.lastReports() {
-		l.term.Placer.Health.Testify(l.clock.when(report.GetTimeUs()), node, report.GetLost())
+		l.term.Placer.Health.Testify(l.clock.when(report.GetTimeUs()).Add(reportLag), node, report.GetLost())
 	}
 	if hasPlace {
 		l.takeRequests()

@@ -71,6 +71,11 @@ func (s *nodeState) leader() string {
 	return ""
 }
 
+func (s *nodeState) hasQuorum() bool {
+	m := s.member.Load()
+	return m != nil && m.HasQuorum()
+}
+
 // others says where the other nodes serve workers and gateways.
 func (s *nodeState) others() (others []*clusterpb.NodeAddress) {
 	for _, name := range slices.Sorted(maps.Keys(s.peers)) {
@@ -101,7 +106,7 @@ func (s *nodeState) publish(ctx context.Context, announce func(state *clusterpb.
 			return
 		}
 		now, leader, committedUs := time.Now(), s.leader(), s.committedUs.Load()
-		state := &clusterpb.NodeState{HasQuorum: quorum.observe(now, leader != "", committedUs), Name: s.name, Others: s.others(), Store: s.store.Load()}
+		state := &clusterpb.NodeState{HasQuorum: quorum.observe(now, s.hasQuorum(), committedUs), Name: s.name, Others: s.others(), Store: s.store.Load()}
 		if leader != "" && leader != s.name {
 			state.FollowedUs = committedUs
 		}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 // A connection holds up to chunks writes of chunkSize each way, as a socket's buffers would.
@@ -22,6 +23,19 @@ const (
 type Network struct {
 	ports     atomic.Int32
 	listeners sync.Map
+	oneWay    atomic.Int64
+}
+
+// SetRoundTrip delays dials, and all that is written from now on.
+func (n *Network) SetRoundTrip(d time.Duration) { n.oneWay.Store(int64(d / 2)) }
+
+func (n *Network) delay() time.Duration { return time.Duration(n.oneWay.Load()) }
+
+type nearKey struct{}
+
+// Near returns a context whose connections to one address have no delay.
+func Near(ctx context.Context, address string) context.Context {
+	return context.WithValue(ctx, nearKey{}, address)
 }
 
 // NewAddress returns an address that nothing has used.
@@ -50,14 +64,19 @@ func (n *Network) listen(address netip.AddrPort) net.Listener {
 
 // DialContext is like that of [net.Dialer].
 func (n *Network) DialContext(ctx context.Context, _, address string) (net.Conn, error) {
+	delay := n.delay
+	if ctx.Value(nearKey{}) == address {
+		delay = func() time.Duration { return 0 }
+	}
+	time.Sleep(2 * delay())
 	if found, ok := n.listeners.Load(address); ok {
 		l := found.(*listener)
 		client, near := net.Pipe()
 		server, far := net.Pipe()
 		select {
 		case l.conns <- server:
-			go carry(near, far)
-			go carry(far, near)
+			go carry(near, far, delay)
+			go carry(far, near, delay)
 			return client, nil
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -68,21 +87,26 @@ func (n *Network) DialContext(ctx context.Context, _, address string) (net.Conn,
 }
 
 // carry passes on all that was written before a close, and then the close.
-func carry(from, to net.Conn) {
-	buffer := make(chan []byte, chunks)
+func carry(from, to net.Conn, delay func() time.Duration) {
+	type delayed struct {
+		data []byte
+		due  time.Time
+	}
+	buffer := make(chan delayed, chunks)
 	go func() {
 		defer close(buffer)
 		for {
 			chunk := make([]byte, chunkSize)
-			n, err := from.Read(chunk)
+			size, err := from.Read(chunk)
 			if err != nil {
 				return
 			}
-			buffer <- chunk[:n]
+			buffer <- delayed{chunk[:size], time.Now().Add(delay())}
 		}
 	}()
 	for chunk := range buffer {
-		_, _ = to.Write(chunk) // If the reader has gone, the other direction tells the writer.
+		time.Sleep(time.Until(chunk.due))
+		_, _ = to.Write(chunk.data) // If the reader has gone, the other direction tells the writer.
 	}
 	_ = to.Close()
 }

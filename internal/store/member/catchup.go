@@ -114,7 +114,7 @@ func (m *Member) chooseSource(ctx context.Context, self, first status) status {
 	if best(first) {
 		return first
 	}
-	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.peers.within(answerTimeout))
 	defer cancel()
 	for {
 		v := m.survey(ctx, best)

@@ -245,6 +245,12 @@ func (m *Member) Leader() string {
 	return at.Members.Find(at.Leader).Name
 }
 
+// HasQuorum is that of [replication.Node]. It never waits for the disk.
+func (m *Member) HasQuorum() bool {
+	r := m.running()
+	return r != nil && r.HasQuorum()
+}
+
 // Leading reports whether this node leads.
 func (m *Member) Leading() bool {
 	r := m.running()

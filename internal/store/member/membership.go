@@ -91,7 +91,7 @@ func (m *Member) HandOver(ctx context.Context) {
 	if !self.Leading {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.peers.within(handOverTimeout))
 	defer cancel()
 	if heir, ok := m.chooseHeir(ctx, self); ok {
 		_ = m.Raft().Transfer(ctx, heir.ID) // An election does the same, later.
@@ -101,7 +101,7 @@ func (m *Member) HandOver(ctx context.Context) {
 // HandOverToFitter passes the lead only to a node that would do well with it, and reports whether it did.
 func (m *Member) HandOverToFitter(ctx context.Context) bool {
 	self := m.status()
-	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.peers.within(handOverTimeout))
 	defer cancel()
 	heir, ok := m.survey(ctx, self.wouldLeaveTo).find(self.wouldLeaveTo)
 	return ok && m.Leading() && m.Raft().Transfer(ctx, heir.ID) == nil

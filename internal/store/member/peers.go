@@ -10,6 +10,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
@@ -44,26 +45,49 @@ type peers struct {
 	// moved, if set, gives nodes that run somewhere else than addresses says.
 	moved  func() map[string]string
 	client *http.Client
+	// distances is shared with the clients for other addresses.
+	distances *distances
+}
+
+// distances has, by address, the round trip that the last dial showed.
+type distances struct{ sync.Map }
+
+// maxDistance bounds what is believed of a dial, whose peer may only have been paused.
+const maxDistance = 500 * time.Millisecond
+
+// within adds to a peer's time to answer what the way to the furthest takes. A request on a new connection makes three round trips.
+func (p *peers) within(timeout time.Duration) time.Duration {
+	var furthest time.Duration
+	for _, address := range p.addresses {
+		if roundTrip, ok := p.distances.Load(address); ok {
+			furthest = max(furthest, roundTrip.(time.Duration))
+		}
+	}
+	way := 3 * min(furthest, maxDistance) //mutant:peer-distance
+	return timeout + way
 }
 
 // newPeers returns a client on the network of ctx, which it may outlive.
 func newPeers(ctx context.Context, addresses map[string]string, set *credentials.Set) *peers {
 	dialer, config := link.DialerOrTCP(ctx), set.ClientTLS(credentials.Store)
-	return &peers{addresses: addresses, client: &http.Client{Transport: &http.Transport{
+	measured := &distances{}
+	return &peers{addresses: addresses, distances: measured, client: &http.Client{Transport: &http.Transport{
 		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			return dialPeer(ctx, dialer, address, config)
+			return measured.dial(ctx, dialer, address, config)
 		},
 		IdleConnTimeout: idleTimeout / 2,
 	}}}
 }
 
-func dialPeer(ctx context.Context, dialer link.Dialer, address string, config *tls.Config) (net.Conn, error) {
+func (d *distances) dial(ctx context.Context, dialer link.Dialer, address string, config *tls.Config) (net.Conn, error) {
 	dialling, cancel := context.WithTimeout(ctx, 2*answerTimeout)
 	defer cancel()
+	began := time.Now()
 	raw, err := dialer.DialContext(dialling, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
+	connected := time.Now()
 	shaking, cancel := context.WithTimeout(ctx, 2*answerTimeout)
 	defer cancel()
 	conn := tls.Client(raw, config)
@@ -71,6 +95,7 @@ func dialPeer(ctx context.Context, dialer link.Dialer, address string, config *t
 		_ = raw.Close()
 		return nil, err
 	}
+	d.Store(address, min(connected.Sub(began), time.Since(connected))) // Each step takes a round trip, and may wait for more.
 	link.CloseWhenRetired(conn, config)
 	return conn, nil
 }
@@ -115,11 +140,11 @@ func (p *peers) post(ctx context.Context, name, path string, body any) (io.ReadC
 
 // at returns a client that dials other addresses.
 func (p *peers) at(addresses map[string]string) *peers {
-	return &peers{addresses: addresses, client: p.client}
+	return &peers{addresses: addresses, client: p.client, distances: p.distances}
 }
 
 func (p *peers) call(ctx context.Context, timeout time.Duration, name, path string, body, reply any) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, p.within(timeout))
 	defer cancel()
 	answer, err := p.post(ctx, name, path, body)
 	if err != nil {
@@ -218,7 +243,7 @@ func (m *Member) survey(ctx context.Context, enough func(status) bool) view {
 
 // glance is a survey that takes slow peers for absent.
 func (m *Member) glance(ctx context.Context, enough func(status) bool) view {
-	ctx, cancel := context.WithTimeout(ctx, quickSurvey)
+	ctx, cancel := context.WithTimeout(ctx, m.peers.within(quickSurvey))
 	defer cancel()
 	return m.survey(ctx, enough)
 }

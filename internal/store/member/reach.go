@@ -61,7 +61,7 @@ func isSuperseded(refusal error) bool {
 
 // reach returns the voters that answer at the addresses that Raft dials.
 func (m *Member) reach(ctx context.Context, members replication.Members) view {
-	ctx, cancel := context.WithTimeout(ctx, quickSurvey)
+	ctx, cancel := context.WithTimeout(ctx, m.peers.within(quickSurvey))
 	defer cancel()
 	v := m.peers.at(members.Addresses()).survey(ctx, m.cfg.Name, nil)
 	maps.DeleteFunc(v, func(_ string, s status) bool { return !members.Votes(s.ID) })

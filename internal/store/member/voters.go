@@ -31,7 +31,7 @@ func (m *Member) followPeers(ctx context.Context, v view) {
 	if !v.allList(self.Name) {
 		if heir, ok := v.find(func(s status) bool { return self.mayLeaveTo(s) && v.allList(s.Name) }); ok {
 			m.log.Info("another node lacks this leader in --peers, so it hands over", "to", heir.Name)
-			ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
+			ctx, cancel := context.WithTimeout(ctx, m.peers.within(handOverTimeout))
 			defer cancel()
 			_ = m.Raft().Transfer(ctx, heir.ID) // The next look tries again.
 		}

@@ -35,7 +35,10 @@ func (n *Node) tick(ctx context.Context) {
 			return
 		}
 		n.step(func(r *raft.RawNode) {
-			if ticks%n.stretch() == 0 && !n.awaitsDisk() {
+			if n.leader == n.id {
+				n.excuseFollowers(r)
+			}
+			if ticks%max(n.stretch(), n.distanceStretch()) == 0 && !n.awaitsDisk() {
 				r.Tick()
 			}
 			n.sparing.tick()

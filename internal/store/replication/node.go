@@ -69,6 +69,11 @@ type Node struct {
 	ledTerm uint64
 	lead    leadership
 	sparing sparing
+	// state is Raft's, and stood when that last became a pre-candidate.
+	state raft.StateType
+	stood time.Time
+	// answered has when each peer last answered this node, in this term.
+	answered map[uint64]time.Time
 	// elected is closed at a change of leader. So is progressed, unless it is nil, and whenever an entry is applied.
 	elected, progressed chan struct{}
 }
@@ -76,6 +81,7 @@ type Node struct {
 // New returns a Node that is suspended.
 func New(cfg Config) *Node {
 	n := &Node{id: cfg.ID, behind: make(chan struct{}, 1), failed: make(chan error, 1), stop: func() {}, elected: make(chan struct{})}
+	n.answered = map[uint64]time.Time{}
 	n.links, n.beforeWrite, n.afterWrite = newTransport(cfg, n.receive, n.hungUp), cfg.BeforeWrite, cfg.AfterWrite
 	return n
 }
@@ -205,6 +211,10 @@ func (n *Node) live() bool { return n.raft != nil && !n.draining }
 
 func (n *Node) receive(m *raftpb.Message) {
 	n.step(func(*raft.RawNode) {
+		if n.outranks(m) { //mutant:crossed-votes
+			return
+		}
+		n.noteAnswer(m)
 		if m.GetType() != raftpb.MsgSnap || m.GetSnapshot().GetMetadata().GetIndex() <= n.committed {
 			n.stepMessage(m)
 		} else if m.GetTerm() >= n.term {
@@ -259,7 +269,10 @@ func (n *Node) advance() {
 	}
 	n.sparing.acknowledging = false
 	status := n.raft.BasicStatus()
-	n.committed = status.GetCommit()
+	if status.RaftState == raft.StatePreCandidate && n.state != raft.StatePreCandidate {
+		n.stood = time.Now()
+	}
+	n.state, n.committed = status.RaftState, status.GetCommit()
 	n.follow(status.Lead, status.GetTerm())
 	n.lead.answer(min(n.committed, n.at.Applied+maxAhead), nil)
 }
@@ -302,6 +315,9 @@ func (n *Node) apply(committed *raftpb.Message) {
 func (n *Node) follow(leader, term uint64) {
 	if leader == n.leader && term == n.term {
 		return
+	}
+	if term != n.term {
+		clear(n.answered)
 	}
 	n.lead.answer(n.lead.tip, ErrNotLeading)
 	n.leader, n.term, n.lead = leader, term, leadership{tip: n.last, configured: n.last}

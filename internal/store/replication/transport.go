@@ -24,9 +24,9 @@ const (
 	protocol   = "lantern-raft"
 	linkFormat = "cluster=%x&from=%x&to=%x&entries=%t"
 
-	keepaliveEvery = 250 * time.Millisecond
+	keepaliveEvery = 100 * time.Millisecond
 	// quietLimit ends a connection, or an attempt at one. After a partition TCP's own back-off would take far longer.
-	quietLimit  = 4 * keepaliveEvery
+	quietLimit  = time.Second
 	redialAfter = 100 * time.Millisecond
 
 	bufferSize = 256 << 10
@@ -62,13 +62,17 @@ type transport struct {
 	hungUp  func(peer uint64)
 	ctx     context.Context
 	close   context.CancelFunc
+	// began is what keepalives count their time from.
+	began      time.Time
+	roundTrips roundTrips
 
 	mu    sync.Mutex
 	links map[route]*link
 }
 
 func newTransport(cfg Config, deliver func(*raftpb.Message), hungUp func(uint64)) *transport {
-	t := &transport{cfg: cfg, deliver: deliver, hungUp: hungUp, links: map[route]*link{}}
+	t := &transport{cfg: cfg, deliver: deliver, hungUp: hungUp, links: map[route]*link{}, began: time.Now()}
+	t.roundTrips.byPeer = map[uint64]samples{}
 	t.ctx, t.close = context.WithCancel(context.Background())
 	return t
 }
@@ -80,7 +84,7 @@ func (t *transport) link(r route) *link {
 		l = &link{route: r, queue: make(chan *raftpb.Message, 2*maxInFlight)}
 		l.ctx, l.end = context.WithCancel(t.ctx)
 		t.links[r] = l
-		go l.write()
+		go t.write(l)
 	}
 	return l
 }
@@ -126,8 +130,9 @@ func (l *link) best() *connection {
 	return l.dialled.Load()
 }
 
-// write sends all that waits in one call. An empty message is a keepalive.
-func (l *link) write() {
+// write sends all that waits in one call. A message to nobody is a keepalive.
+// The peer echoes its Index, if it has one, as the Commit of another.
+func (t *transport) write(l *link) {
 	var buffer bytes.Buffer
 	keepalive := time.NewTicker(keepaliveEvery)
 	defer keepalive.Stop()
@@ -136,6 +141,9 @@ func (l *link) write() {
 		select {
 		case m = <-l.queue:
 		case <-keepalive.C:
+			if !l.entries {
+				m.Index = new(uint64(time.Since(t.began)))
+			}
 		case <-l.ctx.Done():
 			return
 		}
@@ -188,7 +196,7 @@ func (t *transport) dial(l *link, address string) {
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	l.dialled.Store(&connection{conn, cancel})
-	t.read(watched{conn, quiet})
+	t.read(l, watched{conn, quiet})
 	l.dialled.Store(nil)
 	if ctx.Err() == nil {
 		t.hungUp(l.peer)
@@ -230,20 +238,26 @@ func (t *transport) accept(w http.ResponseWriter, request *http.Request) {
 	if old := l.accepted.Swap(c); old != nil {
 		old.close()
 	}
-	t.read(conn)
+	t.read(l, conn)
 	l.accepted.CompareAndSwap(c, nil)
 }
 
 // read returns when the connection has ended.
-func (t *transport) read(conn io.Reader) {
+func (t *transport) read(l *link, conn io.Reader) {
 	buffered := bufio.NewReaderSize(conn, bufferSize)
 	for {
 		m := &raftpb.Message{}
 		if (protodelim.UnmarshalOptions{MaxSize: logfile.MaxEntrySize}).UnmarshalFrom(buffered, m) != nil {
 			return
 		}
-		if m.GetTo() == t.cfg.ID {
+		switch {
+		case m.GetTo() == t.cfg.ID:
 			t.deliver(m)
+		case m.GetTo() != 0:
+		case m.GetIndex() != 0:
+			offer(l.queue, &raftpb.Message{Commit: m.Index})
+		case m.GetCommit() != 0:
+			t.roundTrips.add(l.peer, time.Since(t.began)-time.Duration(m.GetCommit()))
 		}
 	}
 }
