@@ -54,6 +54,8 @@ type Config struct {
 	Env  []string
 	// Isolate lists the roles whose processes may be isolated. Their links go through proxies.
 	Isolate []Role
+	// RoundTrip is added between any two servers, by the same proxies. It has no effect on TCP's windows.
+	RoundTrip time.Duration
 	// Manual lets a person kill or stop a process from outside, without failing the cluster.
 	Manual bool
 	// TLS has the gateways serve clients over TLS; see HTTPClient.
@@ -151,7 +153,11 @@ func prepare(cfg Config) (_ *Cluster, err error) {
 			return nil, err
 		}
 	}
+	if cfg.RoundTrip > 0 {
+		cfg.Isolate = append(slices.Clip(cfg.Isolate), Store)
+	}
 	c := &Cluster{cfg: cfg, ports: newPorts(cfg.FirstPort), network: newNetwork()}
+	c.network.oneWay = cfg.RoundTrip / 2
 	if c.dir, err = os.MkdirTemp("", "lantern-"); err != nil {
 		return nil, err
 	}

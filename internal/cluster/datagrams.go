@@ -20,6 +20,8 @@ func (n *network) proxyDatagrams(address netip.AddrPort, to *Process) error {
 	n.set(func() { n.listeners = append(n.listeners, near) })
 	go func() {
 		// Each sender has a socket of its own toward the worker, so that answers find their way back.
+		inward := newDelayLine(n.oneWay)
+		defer inward.close()
 		flows := map[netip.AddrPort]*net.UDPConn{}
 		eachDatagram(near, func(datagram []byte, from netip.AddrPort) {
 			if flows[from] == nil {
@@ -29,14 +31,10 @@ func (n *network) proxyDatagrams(address netip.AddrPort, to *Process) error {
 				}
 				flows[from] = far
 				n.identify(to.cluster, from)
-				go eachDatagram(far, func(answer []byte, _ netip.AddrPort) {
-					if n.passes(from, to) {
-						_, _ = near.WriteToUDPAddrPort(answer, from) // It is lost, as on any network.
-					}
-				})
+				go n.relayAnswers(near, far, from, to)
 			}
-			if n.passes(from, to) {
-				_, _ = flows[from].Write(datagram) // Likewise.
+			if far := flows[from]; n.passes(from, to) {
+				inward.pass(datagram, func(data []byte) { _, _ = far.Write(data) }) // It is lost, as on any network.
 			}
 		})
 		for _, far := range flows {
@@ -44,6 +42,17 @@ func (n *network) proxyDatagrams(address netip.AddrPort, to *Process) error {
 		}
 	}()
 	return nil
+}
+
+// relayAnswers passes on what a worker sends back to one sender.
+func (n *network) relayAnswers(near, far *net.UDPConn, sender netip.AddrPort, worker *Process) {
+	outward := newDelayLine(n.oneWay)
+	defer outward.close()
+	eachDatagram(far, func(answer []byte, _ netip.AddrPort) {
+		if n.passes(sender, worker) {
+			outward.pass(answer, func(data []byte) { _, _ = near.WriteToUDPAddrPort(data, sender) }) // It is lost, as on any network.
+		}
+	})
 }
 
 // eachDatagram reads until the socket is closed.

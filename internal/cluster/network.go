@@ -31,6 +31,9 @@ const (
 // A proxy knows whom a link leads to. Who dialled it matters only in an
 // isolation, and is looked up among the processes' sockets.
 type network struct {
+	// oneWay delays all that it relays.
+	oneWay time.Duration
+
 	mu        sync.Mutex
 	changed   sync.Cond
 	listeners []io.Closer
@@ -199,7 +202,8 @@ func (n *network) serve(near net.Conn, link *relay, behind netip.AddrPort) {
 		go n.traceIsolated() // For a link that the first look skipped.
 	}
 	n.await(link)
-	splice(near, behind, func() { n.await(link) })
+	time.Sleep(2 * n.oneWay) // TCP's own handshake.
+	splice(distant(near, n.oneWay), behind, func() { n.await(link) })
 }
 
 // mayCut reports whether it matters who dialled a link. Finding out can hold the link up for a second.

@@ -36,11 +36,14 @@ func handshake(ctx context.Context, secure func(net.Conn, *tls.Config) *tls.Conn
 	conn := secure(raw, config)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
+	began := time.Now()
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = conn.NetConn().Close()
 		return nil, err
 	}
-	return start(conn, t), nil
+	c := start(conn, t)
+	c.RoundTrip = time.Since(began)
+	return c, nil
 }
 
 // Serve runs handle on its own goroutine for each peer that passes the

@@ -29,6 +29,9 @@ const (
 
 // Conn is one link. Any goroutine may send; one at a time may receive.
 type Conn struct {
+	// RoundTrip is how long the handshake took, which is at least one.
+	RoundTrip time.Duration
+
 	conn   *tls.Conn
 	input  input
 	reader *bufio.Reader

@@ -101,7 +101,7 @@ func (cfg Config) share() share.Config {
 		StoreNodes: s.Cluster.StoreNodes, Gateways: s.Cluster.Gateways, Workers: s.Cluster.Workers,
 		Relays: s.Cluster.Relays, RelayOnly: true,
 		Binary: cmp.Or(cfg.Servers, cfg.Binary), Loops: loopsFor(s, rooms),
-		TLS: s.Cluster.TLS, Cores: s.Cluster.Cores, Added: map[cluster.Role]int{},
+		TLS: s.Cluster.TLS, Cores: s.Cluster.Cores, RoundTrip: s.Cluster.RoundTrip, Added: map[cluster.Role]int{},
 		Host: cfg.Host, Bind: cfg.Bind, Credentials: cfg.Credentials, Disks: cfg.Data,
 	}
 	if s.Cluster.Capacity > 0 {

@@ -126,6 +126,7 @@ func (c *Cluster) read(node *yaml.Node) error {
 		"tls":         boolean(&c.TLS),
 		"balancer":    boolean(&c.Balancer),
 		"cores":       c.readCores,
+		"round_trip":  duration(&c.RoundTrip, 0),
 	}.read(node)
 	if err == nil && c.StoreNodes != 1 && c.StoreNodes != 5 && c.StoreNodes%3 != 0 {
 		return found.wrong("store_nodes", "want 1, 3, 5 or a larger multiple of 3, not %d", c.StoreNodes)

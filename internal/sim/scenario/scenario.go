@@ -28,6 +28,8 @@ type Cluster struct {
 	TLS, Balancer bool
 	// Cores confines each process of a role to that many cores of its own.
 	Cores map[Role]int
+	// RoundTrip is added between any two servers.
+	RoundTrip time.Duration
 }
 
 // Group describes rooms that are alike but for their size.

@@ -38,7 +38,7 @@ func TestALeaderThatIsSlowToHearStillPrefersAPromptHeir(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			m := &Member{cfg: Config{Name: self.Name}, self: self, peers: &peers{
-				addresses: map[string]string{"slow": "slow", "prompt": "prompt"},
+				addresses: map[string]string{"slow": "slow", "prompt": "prompt"}, distances: &distances{},
 				client: &http.Client{Transport: lateAnswers{
 					"slow":   {c.slowAnswers, status{Name: "slow", ID: 2, SlowDisk: true}},
 					"prompt": {c.promptAnswers, status{Name: "prompt", ID: 3}},

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -36,6 +37,8 @@ type Link struct {
 	// stuck means that the link has left a request unanswered, so the next room gets another.
 	stuck, closed bool
 	used          time.Duration
+	// roundTrip is what the handshake showed.
+	roundTrip atomic.Int64
 }
 
 // stream is one room's part of a link.
@@ -85,6 +88,7 @@ func (l *Link) Dial(ctx context.Context, config *tls.Config) {
 	if err != nil {
 		return
 	}
+	l.roundTrip.Store(int64(c.RoundTrip))
 	defer context.AfterFunc(ctx, c.Close)()
 	l.Connected(c)
 	l.read(c)
@@ -93,6 +97,7 @@ func (l *Link) Dial(ctx context.Context, config *tls.Config) {
 // Serve runs the old owner's end.
 func (h *Hub) Serve(c *link.Conn) {
 	l := h.Accept(c)
+	l.roundTrip.Store(int64(c.RoundTrip))
 	defer l.Lost()
 	request := &clusterpb.HandoffRequest{}
 	c.SetReadDeadline(time.Now().Add(2 * LinkIdle))
@@ -211,6 +216,13 @@ func (s *stream) end() {
 	delete(s.link.streams, s.id)
 	s.link.used = s.link.hub.Now()
 	s.post(func() { s.gone(s) })
+}
+
+// Patience returns how long the old owner may be silent on a stream that Ask has opened.
+func Patience(asked Conn) time.Duration { return StateTimeout + coldTrips*roundTripOf(asked) }
+
+func roundTripOf(c Conn) time.Duration {
+	return min(time.Duration(c.(*stream).link.roundTrip.Load()), maxRoundTrip)
 }
 
 // Send takes only Handoff messages, and is for once the other end has spoken.

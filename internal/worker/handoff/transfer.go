@@ -12,12 +12,14 @@ import (
 
 const (
 	// Each pre-copy holds what came while the last one crossed, so they shrink. The
-	// cut waits for none that is smaller than smallPrecopy bytes.
+	// cut waits for none that is smaller than smallPrecopy bytes, if the link is warm.
 	maxPrecopies, smallPrecopy = 4, 128 << 10
 
 	// StateTimeout is how long a successor waits for word from an old owner that the store
 	// has not failed. Media flows for most of that wait, so it can be generous.
 	StateTimeout = 400 * time.Millisecond
+	// coldTrips round trips are added to that, which a large piece needs on a new link. No more than maxRoundTrip is believed of each.
+	coldTrips, maxRoundTrip = 6, 250 * time.Millisecond
 	// RelaySilence is how long a relay is kept for a client that sends nothing. It outlasts
 	// the interval of RTCP reports, which are all that a listener sends.
 	RelaySilence = 10 * time.Second
@@ -43,13 +45,13 @@ const (
 
 // NewTransfer begins a transfer on the stream of a successor's request.
 func (h *Hub) NewTransfer(stream Conn) *Transfer {
-	return &Transfer{hub: h, precopy: precopy{stream: stream}}
+	return &Transfer{hub: h, precopy: precopy{stream: stream, far: roundTripOf(stream) > farAway}}
 }
 
 // Send takes a pre-copy.
 func (t *Transfer) Send(parts *clusterpb.Parts) Step {
 	t.rounds++
-	if proto.Size(parts) > t.hub.SmallPrecopy {
+	if proto.Size(parts) > min(t.hub.SmallPrecopy, t.hub.precopies.spare(&t.precopy, t.hub.Now())) {
 		t.hub.precopies.add(&t.precopy, parts.Encoded)
 		return Wait
 	}
@@ -60,7 +62,7 @@ func (t *Transfer) Send(parts *clusterpb.Parts) Step {
 // Answered takes the successor's answer to one piece of a pre-copy.
 func (t *Transfer) Answered() Step {
 	switch {
-	case !t.hub.precopies.answered(&t.precopy):
+	case !t.hub.precopies.answered(&t.precopy, t.hub.Now()):
 		return Wait
 	case t.rounds < maxPrecopies:
 		return PrecopyAgain

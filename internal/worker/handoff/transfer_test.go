@@ -1,7 +1,9 @@
 package handoff
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -29,5 +31,34 @@ func TestDecodeKeepsEveryFieldOfEveryPart(t *testing.T) {
 	}
 	if got, err := Decode(parts); err != nil || !proto.Equal(got, want) {
 		t.Errorf("got %v, %v; want %v", got, err, want)
+	}
+}
+
+// counter is a connection that counts what it is sent.
+type counter struct{ sent int }
+
+func (c *counter) Send(proto.Message) { c.sent++ }
+func (*counter) Close()               {}
+
+func TestPrecopiesToAFarSuccessorKeepInStepWithTCP(t *testing.T) {
+	for roundTrip, want := range map[time.Duration][]int{time.Millisecond: {15}, 70 * time.Millisecond: {1, 2, 4, 8}} {
+		conn, hub := &counter{}, &Hub{SmallPrecopy: smallPrecopy, Network: Network{Now: func() time.Duration { return 0 }}}
+		l := hub.Accept(conn)
+		l.roundTrip.Store(int64(roundTrip))
+		transfer := hub.NewTransfer(&stream{link: l})
+		step := transfer.Send(&clusterpb.Parts{Encoded: slices.Repeat([][]byte{make([]byte, coldWindow)}, 15)})
+		var flights []int
+		for step == Wait {
+			flights, conn.sent = append(flights, conn.sent), 0
+			for range flights[len(flights)-1] {
+				step = transfer.Answered()
+			}
+		}
+		if !slices.Equal(flights, want) {
+			t.Errorf("at %v the pieces went in flights of %v, want %v", roundTrip, flights, want)
+		}
+		if transfer.Send(&clusterpb.Parts{Encoded: [][]byte{make([]byte, 64<<10)}}) != Cut {
+			t.Errorf("at %v the cut waits for what a warm link takes at once", roundTrip)
+		}
 	}
 }
