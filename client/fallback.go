@@ -90,6 +90,9 @@ func (f *fallback) tick(t *transport, now time.Duration) {
 func (t *transport) stay(epoch uint64, seamless bool, now time.Duration) {
 	t.receiver.gap.begin(t.c, epoch, seamless, t.ice.quietSince(now), now)
 	t.ice.turnTo(epoch, t.ice.candidates, now)
+	if !seamless {
+		t.ice.doubt(now) // The relay may have failed too.
+	}
 	t.ice.check(now)
 	t.orphaned, t.ahead = t.orphaned || !seamless, true
 	t.begin()

@@ -92,6 +92,22 @@ func TestATalkerWhoseUplinkAloneIsBlockedTurnsToARelay(t *testing.T) {
 	})
 }
 
+// Her relay may have failed with her worker, and only SRTP or SRTCP moves her to another.
+func TestAListenerShowsWhereSheIsWhenHerRelayedRoomHasANewOwner(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.arrive(r.audio(1, 1), r.audio(1, 2))
+		time.Sleep(silence / 2)
+		route := routeOf(1)
+		route.Keyed, route.RelayAddresses = true, route.Addresses
+		r.attachWith(2, route, false)
+		r.takeDatagrams(isRTCP)
+		r.answerCheck(1)
+		if len(r.takeDatagrams(isRTCP)) == 0 {
+			r.t.Error("no report follows the answer to her check")
+		}
+	})
+}
+
 func TestTheApplicationHearsWhenATransportIsGivenUp(t *testing.T) {
 	states := make(chan error, 8)
 	inCall(t, func(r *rig) {
