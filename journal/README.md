@@ -84,6 +84,7 @@ These are the decisions that the rest builds on, in the order in which to read t
 - [The ids of stores and disks](store-identity.md)
 - [Disks from both sides of a restore](store-branches.md)
 - [A node proves its disk after a crash](store-marks.md)
+- [Waits that follow the round trip](regions.md)
 - [Owners hand their rooms back after a loss](roll-call.md)
 - [The list of shards, committed in every shard](shard-list.md)
 - [A command gives each shard its place](shard-place.md)
