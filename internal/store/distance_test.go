@@ -61,7 +61,7 @@ func TestDistantNodesBecomeReadyAndReplaceALeader(t *testing.T) {
 				s.awaitAll()
 				took := time.Since(began)
 				t.Logf("all were ready after %v", took)
-				if took > 10*time.Second*roundTrip/(240*time.Millisecond) {
+				if took > time.Duration(roundTrip.Milliseconds())*10*time.Second/240 {
 					t.Error("that is too late")
 				}
 				workers := s.populate(2, 4)
@@ -97,7 +97,7 @@ func TestARoundTripThatLeapsMakesChangesSlowAndIsNoOutage(t *testing.T) {
 // Both followers miss a leader's link at the same moment, and each asks before the other's request has come.
 func TestAnElectionAcrossRegionsTakesOneRound(t *testing.T) {
 	t.Parallel()
-	inVirtualTime(t, 3, func(t *testing.T, s *virtualShard) {
+	inVirtualTime(t, 3, func(_ *testing.T, s *virtualShard) {
 		const roundTrip = 70 * time.Millisecond
 		s.setRoundTrip(roundTrip)
 		for range 6 {
