@@ -116,6 +116,8 @@ These are the decisions that the rest builds on, in the order in which to read t
 - [Roles, the waiting room and hidden participants](roles.md)
 - [Quality, one person's story, and recording](support.md)
 - [Recording: finding a recorder, fencing a woken one, and keeping sound in step](recording.md)
+- [Layouts for recordings: who composes, names in any script, and what nine people cost](layouts.md)
+- [LiveKit's Egress on top of recordings](egress.md)
 - [Breakouts: one log's decision, and a sealed pass](breakouts.md)
 - [Who measures a freeze, and how a summary outlasts a worker](summaries.md)
 - [Webhooks that arrive, or say that they did not](webhooks.md)
