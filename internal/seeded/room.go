@@ -65,7 +65,8 @@ func (r *Room) follow(stored *roomlog.Room) {
 	}
 	for _, record := range received(stored.Log(uint64(len(r.records))+1, false)).Records {
 		r.records = append(r.records, record)
-		event := orPanic(replica.OpenEvent(r.name, uint64(len(r.records)), record, plainKeys{}))
+		event, err := replica.OpenEvent(r.name, uint64(len(r.records)), record, plainKeys{})
+		r.w.Require(err == nil, "P1", "the log of %s has an entry that was written for another position: %v", r.name, err)
 		r.events = append(r.events, event)
 		entry := &logpb.Entry{}
 		mustUnmarshal(record.Entry, entry)

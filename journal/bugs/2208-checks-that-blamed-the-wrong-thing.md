@@ -27,3 +27,11 @@ Such a join may have committed, and must stay pending until the store is back. T
 In the everyday scenario of the tests, the longest gap behind its thin uplink was 65 ms in three runs.
 
 Each rule of the simulator but the one on slots has a planted case on either side of it, in `sim/check`.
+
+## 2481: two more mutants that showed nothing
+
+A whole run of `make test-mutants`, which takes 25 minutes on four busy cores, found two more beside 2204.
+
+- **"A repeated append is skipped"** did break the log, but the simulation panicked on a sealed message at the wrong position before it could name the promise. That is now a breach of P1.
+- **"An old pass undoes no decision"** lived. Each grant has since got its own time, which keeps the later decision even if two overrides are taken in the wrong order. The mutant now leaves out both comparisons, and is paired with the test of merging.
+  No scripted test of moves notices the loss of the first comparison alone, so it may be redundant.

@@ -167,7 +167,7 @@ func combined(earlier, later *logpb.Override) *logpb.Override {
 	all := proto.CloneOf(later)
 	all.SetUs = SetTimes(later)
 	for grant, us := range SetTimes(earlier) {
-		if us > max(all.SetUs[grant], later.Superseded.GetIssuedUs()) {
+		if us > max(all.SetUs[grant], later.Superseded.GetIssuedUs()) { //mutant:newer-grant-holds
 			all.Change, all.SetUs[grant], all.TimeUs = cmp.Or(all.Change, &signalpb.GrantsChange{}), us, max(all.TimeUs, us)
 			all.Change.ProtoReflect().Set(GrantField(grant), earlier.Change.ProtoReflect().Get(GrantField(grant)))
 		}
