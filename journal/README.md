@@ -49,6 +49,7 @@ These are the decisions that the rest builds on, in the order in which to read t
 - [Replays after a crash](replays.md)
 - [Stopping an owner that cannot hear the store](zombies.md)
 - [Trusting no publisher's clock](timestamps.md)
+- [Wrong clocks in the seeded simulation](wrong-clocks.md)
 - [Bounding what a participant's packets can cost](hostile-media.md)
 
 ## Failure and handoff

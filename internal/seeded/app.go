@@ -44,6 +44,7 @@ func (v *venue) order(identity, change string) *order {
 // locate fills in what a gateway learns when it finds the room for a call's first try.
 func (v *venue) locate(m *clusterpb.Command) {
 	m.Life, m.Position, m.FirstTriedUs = v.claim().Epoch, v.w.Store.table.Room(v.name).End, v.w.clock().UnixMicro()
+	m.ClockSkewUs = v.w.skewOf(v.w.Gateways[0])
 }
 
 // pursue is a gateway that repeats a command until an owner has answered. Some of its copies arrive late.

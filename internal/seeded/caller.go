@@ -117,8 +117,8 @@ func (c *caller) hello() *signalpb.ClientMessage {
 	if !c.sent {
 		c.join.at = w.Now
 	}
-	issued, expires := simOrigin+c.join.token.issued, simOrigin+c.join.token.expires
-	pass := fmt.Sprintf("grants {message: true wait: %v hidden: %v} issued_us: %d expires_us: %d", c.guest, c.hidden, issued.Microseconds(), expires.Microseconds())
+	issued, expires := w.tokenTime(c.join.token.issued), w.tokenTime(c.join.token.expires)
+	pass := fmt.Sprintf("grants {message: true wait: %v hidden: %v} issued_us: %d expires_us: %d", c.guest, c.hidden, issued, expires)
 	join := &signalpb.Join{
 		Token: pass, Secret: c.secret, Retry: c.sent, Life: c.meetingID,
 		Transport: &signalpb.Transport{Fingerprint: make([]byte, 32)},

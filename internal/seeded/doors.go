@@ -71,6 +71,7 @@ func (c *caller) turnedAway(why *signalpb.Error) {
 		return
 	}
 	join.refused = w.Now
+	c.checkBarred(why)
 	if why.Code == signalpb.Error_CODE_UNAUTHENTICATED {
 		w.Seen["joins refused for their token"]++
 		m := join.waitedIn

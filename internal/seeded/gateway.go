@@ -218,7 +218,7 @@ func (g *Gateway) accept(c *simConn, name, identity string) {
 // checkToken reports false for a join whose token has expired, unless it is a repeat. Only the owner can decide that one.
 func (g *Gateway) checkToken(hello *gatewaysession.Hello, now time.Time) bool {
 	expires := hello.Admission.GetExpiresUs()
-	hello.Expired = expires != 0 && now.UnixMicro() >= expires
+	hello.Expired = expires != 0 && now.Add(g.w.shardLag).UnixMicro() >= expires
 	for _, v := range g.w.Store.venues {
 		if join := v.asked[joinKey(joining.HashSecret(hello.Secret))]; join != nil && hello.Admission != nil && !hello.Expired {
 			join.timely = true
@@ -326,6 +326,9 @@ func (c *simChannel) Send(m *clusterpb.ToWorker) {
 	}
 	if pass := m.GetAttach().GetAdmission(); pass != nil && c.room.g.undated {
 		pass.AskedUs = 0
+	}
+	if pass := cmp.Or(m.GetAttach().GetAdmission(), m.GetAttach().GetExpired()); pass != nil && c.room.g.shards.Time(0) != 0 {
+		pass.ClockSkewUs += c.conn.w.skewOf(c.room.g) // The session has reckoned it from the true time.
 	}
 	c.epoch = cmp.Or(m.GetAttach().GetEpoch(), m.GetResumes().GetEpoch(), c.epoch)
 	c.conn.SendFor(c.room.name, m, 0)

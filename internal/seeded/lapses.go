@@ -117,7 +117,10 @@ func (v *venue) timeOut(length time.Duration) {
 func RandomMeetings(seed uint64) *World { return playMeetings(seed, (*venue).lapse) }
 
 func playMeetings(seed uint64, lapse func(*venue)) *World {
-	w := New(seed)
+	return New(seed).playMeetings(seed, lapse)
+}
+
+func (w *World) playMeetings(seed uint64, lapse func(*venue)) *World {
 	v := w.addVenue("venue")
 	v.undated = seed%3 == 0
 	for _, g := range w.Gateways {

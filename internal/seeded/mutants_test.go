@@ -61,6 +61,9 @@ var mutants = []mutant{
 	{"a stream's name commits before it is reported on", TestAnOwnerDiesBeforeItLogsAStreamsName, "P6", edits{mutate.True("name-committed")}},
 
 	// Versions.
+	{"a shard's clock is not the time of day", TestRandomSchedulesOfWrongClocks, "P1", edits{mutate.Value("agreed-skew", "0")}},
+	{"one gateway's clock is not the time of day", TestRandomSchedulesOfWrongClocks, "P1", edits{mutate.Value("agreed-skew", "gatewaysUs")}},
+	{"one worker's clock is not the time of day", TestRandomSchedulesOfWrongClocks, "P1", edits{mutate.Value("agreed-skew", "r.host.Wall().UnixMicro() - r.clock().Microseconds()")}},
 	{"a command says what time it is", TestARemovalGoesByWallTimeBeforeAnybodyHasJoined, "expectation", edits{mutate.False("command-skew")}},
 	{"an old log rises when it is loaded", TestAnOldRoomRisesWhenItIsLoadedAndItsRemovalsGetTheirDay, "expectation", edits{mutate.True("raise-version")}},
 	{"a room waits for the upgrade to be finished", TestARoomKeepsThePreviousVersionUntilTheUpgradeIsFinished, "expectation", edits{mutate.Value("room-version", "max($, 6)")}},

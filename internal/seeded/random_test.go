@@ -57,6 +57,9 @@ func TestRandomSchedulesOfEras(t *testing.T) {
 	playSeeds(t, func(seed uint64) *World { return playMeetings(seed, (*venue).lapseOfTheStore) }, "meetings")
 }
 
+// These add wall clocks that are seconds apart, and that step.
+func TestRandomSchedulesOfWrongClocks(t *testing.T) { playSeeds(t, playWrongClocks, "meetings") }
+
 func playFaults(t *testing.T, inject func(*World)) {
 	playSeeds(t, func(seed uint64) *World { return RandomRun(seed, inject) }, "checks of P6", "changes acknowledged")
 }

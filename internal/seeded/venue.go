@@ -28,6 +28,8 @@ type venue struct {
 	callers  []*caller
 	// asked has each join that was ever sent, by the hash of its secret.
 	asked map[string]*askedJoin
+	// lastRemoval has when each identity's last removal committed, be it in a history that the store has lost.
+	lastRemoval map[string]time.Duration
 	// orders has the app's commands. An id is an index, plus one.
 	orders []*order
 	// eraBegan is when the last new era did, and backup what the store's old disks hold.
@@ -120,7 +122,7 @@ type participation struct {
 }
 
 func (w *World) addVenue(name string) *venue {
-	v := &venue{w: w, name: name, asked: map[string]*askedJoin{}, chronicle: chronicle{
+	v := &venue{w: w, name: name, asked: map[string]*askedJoin{}, lastRemoval: map[string]time.Duration{}, chronicle: chronicle{
 		participations: map[string]*participation{}, latest: map[string]*participation{}, removed: map[string]removal{}, topics: map[string]bool{}, outcomes: map[uint64]uint64{},
 	}}
 	w.Store.venues = append(w.Store.venues, v)
@@ -268,10 +270,10 @@ func (v *venue) apply(m *venueMeeting, e *signalpb.Event, entry *logpb.Entry) {
 		s.until, s.left = e.Position, kind.Left.Reason
 		w.Seen[s.left.String()]++
 		if s.left == signalpb.Leave_REASON_REMOVED {
-			v.removed[s.identity] = removal{decided, w.Now}
+			v.noteRemoval(s.identity, decided)
 		}
 	case *signalpb.Event_Barred:
-		v.removed[kind.Barred.Identity] = removal{decided, w.Now}
+		v.noteRemoval(kind.Barred.Identity, decided)
 		for _, s := range m.participations {
 			if s.identity == kind.Barred.Identity && s.left == signalpb.Leave_REASON_TIMED_OUT && s.removedAt == 0 {
 				s.removedAt = w.Now
@@ -290,7 +292,7 @@ func (v *venue) apply(m *venueMeeting, e *signalpb.Event, entry *logpb.Entry) {
 		m.policy = kind.Policy
 	case *signalpb.Event_Guest:
 		for _, join := range v.asked {
-			if issued := simOrigin + join.token.issued; join.identity == kind.Guest.Identity && issued.Microseconds() == entry.GetGuest().GetIssuedUs() {
+			if join.identity == kind.Guest.Identity && w.tokenTime(join.token.issued) == entry.GetGuest().GetIssuedUs() {
 				join.token.waited = true
 			}
 		}
@@ -300,7 +302,7 @@ func (v *venue) apply(m *venueMeeting, e *signalpb.Event, entry *logpb.Entry) {
 			m.dropped[kind.Guest.Identity] = decided
 		}
 		if kind.Guest.State == signalpb.Guest_STATE_DENIED {
-			v.removed[kind.Guest.Identity] = removal{decided, w.Now}
+			v.noteRemoval(kind.Guest.Identity, decided)
 		}
 	case *signalpb.Event_Message:
 		w.Require(!v.topics[kind.Message.Topic], "P1", "{%v} takes effect twice", e)
@@ -316,6 +318,10 @@ func (v *venue) apply(m *venueMeeting, e *signalpb.Event, entry *logpb.Entry) {
 			}
 		}
 	}
+}
+
+func (v *venue) noteRemoval(identity string, decided time.Duration) {
+	v.removed[identity], v.lastRemoval[identity] = removal{decided, v.w.Now}, v.w.Now
 }
 
 // sees is the checker's own reading of docs/api.md, for somebody without the full feed.

@@ -81,7 +81,8 @@ func (w *World) addWorker() {
 	sw := &Worker{Worker: worker.New(self.Name, plainKeys{}, 1), w: w, self: self, hurt: -time.Hour}
 	born := w.Now - w.upTo(time.Hour)
 	sw.Now = func() time.Duration { return w.Now - born }
-	sw.ID, sw.Wall, sw.Fingerprint = self.Id, w.clock, make([]byte, 32)
+	sw.ID, sw.Fingerprint = self.Id, make([]byte, 32)
+	sw.Wall = func() time.Time { return w.wall(&sw.process) }
 	sw.Plane = plane.New(sw.Now, simHandshaker{}, plainKeys{})
 	sw.Launch = func(o *owner.Owner) { sw.actors = append(sw.actors, &simOwner{Owner: o}) }
 	sw.Handoffs.Dial, sw.Handoffs.ViaGateway, sw.Inquire = sw.dial, sw.askGateway, sw.inquire

@@ -56,6 +56,8 @@ type World struct {
 	unsettled time.Duration
 	// heals is when the last partition ended, or will, and strained the same for any strain.
 	heals, strained time.Duration
+	// shardLag is how far the shard's clock is behind the time of day.
+	shardLag time.Duration
 	// Seen counts what happened, so that a test can tell that it reached its case.
 	Seen map[string]int
 
@@ -78,6 +80,8 @@ type process struct {
 	behind []func()
 	// far means that it is on the far side of a partition, if there is one.
 	far bool
+	// clockError is how far its wall clock is ahead of the time of day.
+	clockError time.Duration
 	// settle runs after each of the process's events.
 	settle func()
 }

@@ -148,7 +148,7 @@ func (r *requests) command(command *clusterpb.Command, storeHint bool, answer fu
 
 // agreedSkew takes a gateway's word on how far wall time is ahead of the shard's clock, and checks it against this worker's.
 func (r *requests) agreedSkew(gatewaysUs int64) int64 {
-	return joining.AgreedSkew(gatewaysUs, r.host.Wall().UnixMicro()-r.clock().Microseconds())
+	return joining.AgreedSkew(gatewaysUs, r.host.Wall().UnixMicro()-r.clock().Microseconds()) //mutant:agreed-skew
 }
 
 // decide logs all that a command comes to, or only its refusal, and returns the outcome.
