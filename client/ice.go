@@ -146,7 +146,11 @@ func (i *ice) retryWait(now time.Duration) time.Duration {
 	wait, conn := firstRetry<<min(i.tries, 3), i.t.c.signal.conn
 	switch {
 	case i.idle(now) && conn != nil && !i.overtaken():
-		return max(2*i.rtt, min(max(silence<<min(3*i.tries, 6), 2*i.trips[0], 2*conn.lag(now)), beatInterval))
+		wait = silence
+		if now-i.asking >= silence { // The gateway has been pinged, and its pong cuts this short.
+			wait <<= min(3*i.tries, 6)
+		}
+		return max(2*i.rtt, min(max(wait, 2*i.trips[0], 2*conn.lag(now)), beatInterval))
 	case now-i.asking >= unreachableAfter:
 		return time.Second
 	case i.selected.IsValid():
@@ -335,7 +339,7 @@ func (i *ice) tick(now time.Duration) {
 	quiet := now - i.quietSince(now)
 	switch conn := c.signal.conn; {
 	case quiet < silence || conn == nil:
-	case i.t.covered(now):
+	case i.idle(now):
 		c.ping(conn, c.patience(conn, now), now)
 	default:
 		c.probeGateway(now) // news of a successor may only come that way

@@ -13,6 +13,7 @@ import (
 
 // beginCheck has an idle client, which has a standby, send its routine check now.
 func (r *rig) beginCheck() {
+	r.step(func(time.Duration) { r.transport.ice.checkAt = 0 }) // nameStandby would swallow an earlier one.
 	r.nameStandby(1)
 	r.sendRTCP(&rtcp.ReceiverReport{SSRC: audioSSRC})
 	r.step(func(now time.Duration) { r.transport.ice.check(now) })
@@ -49,6 +50,17 @@ func TestAnIdleClientWhoseGatewayAnswersSoonSaysThatItsWorkerIsLost(t *testing.T
 		}
 		if checks := len(r.takeDatagrams(stun.IsMessage)); checks < 4 {
 			t.Errorf("%d checks may all have been lost by chance", checks)
+		}
+	})
+}
+
+func TestTwoChecksCloseTogetherDoNotPutOffTheWordThatTheWorkerIsLost(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.beginCheck()
+		time.Sleep(silence / 3)
+		r.step(r.transport.ice.check)
+		if took := r.until(r.saidLost); took > lostAfter+100*time.Millisecond {
+			t.Errorf("it took %v", took)
 		}
 	})
 }

@@ -20,10 +20,11 @@
 
 **Cause.** Only what viewers said of their own downlinks was read.
 
-**Fix.** Somebody also suffers while a tenth of her last 50 packets to the worker are missing. Her transport-wide feedback is numbered as her media is, so it counts too, and a webinar's three cameras are not the only witnesses.
-A hole counts as three packets at most, so that one outage is no loss rate. A first try did not take back packets that came out of order, and found every sender suffering on a clean link.
+**Fix.** Somebody also suffers while a tenth of about her last 100 packets to the worker are missing. Her transport-wide feedback is numbered as her media is, so it counts too, and a webinar's three cameras are not the only witnesses.
+A hole counts as three feedback packets at most, or 32 of media, so that one outage is no loss rate. A first try did not take back packets that came out of order, and found every sender suffering on a clean link.
+A second judged by 50 packets and holes of three. Among 200 seeds, that took a viewer with 2% loss for a sufferer several times, and it counted too little where frames were reordered.
 
-**Cost.** Two additions for each packet received. A mere viewer takes about 5 s to fill a sample.
+**Cost.** Two additions for each packet received. A mere viewer takes 5 to 10 s to show it.
 
 ## 1137. A worker whose link had been full was filled again
 

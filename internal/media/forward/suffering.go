@@ -6,8 +6,10 @@ const (
 	// A member suffers while a tenth of its last lossSample packets were lost, while its
 	// link has a queue, and for sufferingMemory after an overload, whose cure hides both.
 	lossSample, lossShare = 50, 10
-	longestHole           = 3
-	sufferingMemory       = 2 * time.Second
+	// One long hole is an outage, and says nothing of the link as it is now. In media it may also
+	// be a frame that has come out of order, whose packets are then taken back one by one.
+	longestMediaHole, longestFeedbackHole = 32, 3
+	sufferingMemory                       = 2 * time.Second
 )
 
 // suffering is what a member's transport-wide feedback says of the way to it, and what has come of the way from it.
@@ -32,11 +34,11 @@ type inboundLoss struct {
 
 // note takes a packet that has come, and how many it shows to be missing: -1 if it was taken for lost itself.
 func (l *inboundLoss) note(missing int, now time.Duration) {
-	// One long hole is an outage or a new numbering, and says nothing of the link as it is now.
-	l.arrived, l.lost = l.arrived+1, max(l.lost+min(missing, longestHole), 0)
-	if sent := l.arrived + l.lost; sent >= lossSample {
+	l.arrived, l.lost = l.arrived+1, max(l.lost+min(missing, longestMediaHole), 0)
+	if sent := l.arrived + l.lost; sent >= 2*lossSample {
 		l.lossy, l.sampled = l.lost*lossShare >= sent, now
-		l.arrived, l.lost = 0, 0
+		// A viewer's verdict stands for seconds, so half of the evidence is carried over.
+		l.arrived, l.lost = (l.arrived+1)/2, l.lost/2
 	}
 }
 
@@ -44,8 +46,8 @@ func (l *inboundLoss) noteFeedback(count uint8, now time.Duration) {
 	step := int(int8(count - l.feedbackCount))
 	switch {
 	case l.fedBack && step > 0:
-		l.note(step-1, now)
-	case l.fedBack && step < 0 && step >= -longestHole:
+		l.note(min(step-1, longestFeedbackHole), now)
+	case l.fedBack && step < 0 && step >= -longestFeedbackHole:
 		l.note(-1, now)
 		return
 	}
