@@ -40,6 +40,18 @@ Each row adds to the one above, and is one run that was watched for 13 s, or 25 
 | Leaps of the round trip wait; the store's rule | | | | | 9; 1,215 | 3; 461 |
 | A leap is 150 ms; the idle ping waits twice as long with a standby | | | | | 7; 465 | |
 
+Each part was also played by itself, once, at three times the quiet rate. The first row's gain is all that released clients get.
+
+| Only | Behind the queue | Seconds to calm | Dials | Rooms moved |
+| --- | --- | --- | --- | --- |
+| The gateway's ration | Gateways | 7 | 8,077 | 0 |
+| The gateway's links | Gateways | Never | 32,338 | 0, against 290 |
+| The client | Gateways | Never | 32,868 | 76 |
+| The client | Clients | 2 | 131 | 0 |
+| The client | Media | 1 | 269 | 0 |
+| The standby | Clients | Never | 30,226 | 0 |
+| The store's rule | Media | 4 | 6,605 | 0, against 220 |
+
 The whole cure is commit d11402e1. These are all its runs, each watched for 25 s. No room moved in any.
 
 | Seconds to calm; dials | Gateways | Clients | Media |
@@ -81,4 +93,4 @@ The gaps of 300 ms hit one or two people in a thousand, and were not traced. Oth
 | A standby turns to a client's second pair | 5 s after a routine check | 12.5 s |
 | Others see that an idle person's connection has become slow | Within 5 s | Within 15 s |
 
-Stopped media, and everybody without a standby whose worker is unheard, keep their waits.
+Stopped media, and everybody without a standby whose worker has been unheard for 1.2 s, keep their waits.
