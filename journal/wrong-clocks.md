@@ -25,4 +25,4 @@ The checker already held that no token from before a removal gets in. It now als
 ## What it does not reach
 
 The schedules have one shard and no moves, and the app's calls are dated by a model, and not by `gateway/admin`. So bugs 1901 and 2200 rest on their own tests.
-By reading, an error of under a second counts as none, so a shard or a worker that is fast by that much still bars a new token for as long.
+The checker allows a second, so it missed [bug 2300](bugs/2300-a-slightly-fast-shard-barred-new-tokens.md). By reading, a worker that is fast by under a second still bars a new token for as long, as the manual says.

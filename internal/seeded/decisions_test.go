@@ -508,3 +508,22 @@ func TestARemovalGoesByWallTimeBeforeAnybodyHasJoined(t *testing.T) {
 		})
 	}
 }
+
+func TestATokenFromJustAfterARemovalGetsInThoughTheShardsClockIsALittleFast(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.w.shardLag = -700 * ms
+		skew := d.w.skewOf(d.w.Gateways[0])
+		sign := func() *clusterpb.Admission {
+			token := d.pass("eve")
+			token.IssuedUs, token.ClockSkewUs = d.w.tokenTime(d.w.Now), skew
+			return token
+		}
+		d.join(sign())
+		spare := sign()
+		d.w.Run(10 * ms)
+		d.command(&clusterpb.Command{Identity: "eve", Change: changeOf(`leave {}`), ClockSkewUs: skew})
+		fresh := sign()
+		expect(t, "her spare token", d.join(spare).closed.GetCode(), forbidden)
+		expect(t, "her new token", d.join(fresh).closed, nil)
+	})
+}

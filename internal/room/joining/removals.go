@@ -19,6 +19,8 @@ const (
 	maxIssuerMargin = time.Second
 	// ignoredSkew is how far two clocks may differ before one of them counts as wrong.
 	ignoredSkew = time.Second
+	// ignoredLead is the same for a shard's clock that is ahead. A delay cannot explain that, since copies of the clock only ever lag.
+	ignoredLead = 50 * time.Millisecond
 )
 
 // removals keeps removed participants from coming back with the tokens that they had. A removal
@@ -38,7 +40,8 @@ func (e *Entrance) Removed() []string { return slices.Sorted(maps.Keys(e.removal
 // AgreedSkew returns how far wall time is ahead of the room's clock, by two servers' clocks, or 0 unless both find it far off.
 // Tokens are dated by wall time, and a shard's clock keeps any error that it began with.
 func AgreedSkew(aUs, bUs int64) int64 {
-	if nearer := max(min(aUs, bUs), min(max(aUs, bUs), 0)); max(nearer, -nearer) > ignoredSkew.Microseconds() {
+	nearer := max(min(aUs, bUs), min(max(aUs, bUs), 0))
+	if nearer > ignoredSkew.Microseconds() || -nearer > ignoredLead.Microseconds() {
 		return nearer
 	}
 	return 0
