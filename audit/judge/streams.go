@@ -3,6 +3,7 @@ package judge
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lanternwork/lantern/audit/record"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -199,8 +200,13 @@ func (r *receiver) failed(from, to uint64, silence span) bool {
 func (r *receiver) checkRoutes() {
 	var last *signalpb.Route
 	var mark uint64
+	var lastHeard message
 	dropped := false
+	opened, lastOn := map[uint32]moment{}, map[uint32]*signalpb.Route{}
 	for _, m := range r.s.messages {
+		if _, known := opened[m.connection]; !known {
+			opened[m.connection] = m.at
+		}
 		route := m.in.GetRoute()
 		if route == nil {
 			route = m.in.GetAttached().GetRoute()
@@ -218,6 +224,14 @@ func (r *receiver) checkRoutes() {
 		if dropped {
 			continue
 		}
+		// An owner may send the same routes on two connections, which keep no order between them.
+		overtaken := m.connection != lastHeard.connection && m.in.Epoch == lastHeard.in.GetEpoch() &&
+			opened[m.connection] < lastHeard.at && m.at-lastHeard.at < mostSkew
+		own := lastOn[m.connection]
+		lastOn[m.connection] = route
+		if overtaken && falls(last, route) && !falls(own, route) {
+			continue
+		}
 		for slot, was := range last.GetSsrcs() {
 			switch {
 			case route.Transport != last.Transport:
@@ -227,6 +241,19 @@ func (r *receiver) checkRoutes() {
 				r.tally["slots rolled"]++
 			}
 		}
-		last = route
+		last, lastHeard = route, m
 	}
+}
+
+// mostSkew is how far one connection's routes may lag behind another's.
+const mostSkew = time.Second
+
+// falls reports whether a route takes some slot of the same transport back from an earlier one, which may be nil.
+func falls(earlier, route *signalpb.Route) bool {
+	for slot, was := range earlier.GetSsrcs() {
+		if route.Transport == earlier.Transport && (slot >= len(route.Ssrcs) || route.Ssrcs[slot] < was) {
+			return true
+		}
+	}
+	return false
 }
