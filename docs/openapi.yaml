@@ -1959,8 +1959,14 @@ components:
         moved:
           format: int64
           type: integer
+        refusal:
+          type: string
+        refused:
+          description: How many of those who stayed the other room has refused, and its reason for one of them.
+          format: int64
+          type: integer
         stayed:
-          description: Their clients cannot follow a move, so they are still in the room.
+          description: They are still in the room, since their clients cannot follow a move, or the other room has not taken them.
           format: int64
           type: integer
         to:

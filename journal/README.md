@@ -120,6 +120,7 @@ These are the decisions that the rest builds on, in the order in which to read t
 - [Layouts for recordings: who composes, names in any script, and what nine people cost](layouts.md)
 - [LiveKit's Egress on top of recordings](egress.md)
 - [Breakouts: one log's decision, and a sealed pass](breakouts.md)
+- [A move's destination decides first](invitations.md)
 - [Who measures a freeze, and how a summary outlasts a worker](summaries.md)
 - [Webhooks that arrive, or say that they did not](webhooks.md)
 - [Failures that looked healthy](operating.md)

@@ -31,7 +31,8 @@ func (c *roomsMoveCommand) Run(ctx context.Context, parent *roomsCommand) error 
 	return parent.show(&event, func(row func(...any)) {
 		r := event.GetMoveResult()
 		row(fmt.Sprint("position ", event.GetPosition()), fmt.Sprint(r.GetMoved(), " moved")+
-			when(r.GetStayed() > 0, fmt.Sprintf(", %d stayed since their clients cannot follow", r.GetStayed()))+
+			when(r.GetStayed() > r.GetRefused(), fmt.Sprintf(", %d stayed since their clients cannot follow", r.GetStayed()-r.GetRefused()))+
+			when(r.GetRefused() > 0, fmt.Sprintf(", %d refused by the other room (%s)", r.GetRefused(), r.GetRefusal()))+
 			when(r.GetAbsent() > 0, fmt.Sprintf(", %d not in the room", r.GetAbsent())))
 	})
 }

@@ -95,14 +95,28 @@ func TestPeopleFollowAMoveThroughFaults(t *testing.T) {
 	c.meet("standup", ada, bob)
 }
 
-func TestSomebodyWhomTheOtherRoomRefusesTurnsBack(t *testing.T) {
+func TestSomebodyWhomTheOtherRoomRefusesStaysOrTurnsBack(t *testing.T) {
 	c := startCall(t, 1)
 	ada := c.travel("ada", moderator, func(_ *client.Config, claims *token.Claims) { claims.MoveTo = []string{"booth"} })
-	bob := c.travel("bob")
+	var offline leash
+	bob := c.travel("bob", offline.hold)
 	cy := c.join("cy", moderator, func(_ *client.Config, claims *token.Claims) { claims.Room = "booth" })
 	cy.must(cy.SetPolicy(&signalpb.Policy{MaxParticipants: new(uint32(1))}))
+	decided := make(chan client.Outcome, 1)
+	ada.Move("booth", "bob").Then(func(outcome client.Outcome) { decided <- outcome })
+	if result := receive(t, decided).Event.GetMoveResult(); result.GetRefused() != 1 || result.GetMoved() != 0 {
+		t.Errorf("a move into a full room is answered with %v", result)
+	}
+	c.meet("standup", bob, ada)
+
+	// The booth's meeting ends while Bob is on his way.
+	cy.must(cy.SetPolicy(&signalpb.Policy{MaxParticipants: new(uint32(2))}))
+	offline.cut.Store(true)
+	_ = (*offline.conn.Load()).Close()
 	ada.must(ada.Move("booth", "bob"))
-	wantCode(t, receive(t, bob.refused), signalpb.Error_CODE_LIMIT)
+	c.check(c.api("g1").Call(c.context(), http.MethodDelete, admin.Path("rooms", "booth"), nil, new(signalpb.Event)))
+	offline.cut.Store(false)
+	wantCode(t, receive(t, bob.refused), signalpb.Error_CODE_FORBIDDEN)
 	c.meet("standup", bob, ada)
 
 	narrow, err := c.Token(token.Claims{Room: "standup", Grants: token.Grants{Admin: true}})
@@ -114,7 +128,7 @@ func TestSomebodyWhomTheOtherRoomRefusesTurnsBack(t *testing.T) {
 	}
 }
 
-func TestAMoversSeatIsFreedOnceSheHasArrived(t *testing.T) {
+func TestAMoversSeatIsFreedOnceSheHasLeft(t *testing.T) {
 	c := startCall(t, 1)
 	ada := c.travel("ada", moderator, func(_ *client.Config, claims *token.Claims) { claims.MoveTo = []string{"booth"} })
 	bob := c.travel("bob")
@@ -122,7 +136,7 @@ func TestAMoversSeatIsFreedOnceSheHasArrived(t *testing.T) {
 	host := c.travel("host", func(_ *client.Config, claims *token.Claims) { claims.Room = "booth" })
 	ada.must(ada.Move("booth", "bob"))
 	c.meet("booth", bob, host)
-	c.await(func() error { return c.invite("cy").Join(c.context()) }) // The seat would otherwise be held for 5 minutes.
+	c.check(c.invite("cy").Join(c.context()))
 }
 
 func TestMessagesReachTheWebhookThroughHandoffs(t *testing.T) {

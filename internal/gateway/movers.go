@@ -3,16 +3,21 @@ package gateway
 import (
 	"context"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
-// inquire asks a room after the people whom another has moved there, and tells that one who has arrived.
+// invite asks a room to take the people whom another wants to move there, and brings that one the answer.
 // A failure needs no report, since the first room asks again.
-func (g *gateway) inquire(m *clusterpb.Inquiry) {
+func (g *gateway) invite(question *clusterpb.Invite) {
 	ctx, cancel := context.WithTimeout(g.ctx, courierPatience)
 	defer cancel()
-	reply, _ := g.command(ctx, &clusterpb.Command{Room: m.GetTo(), Coming: m.GetMovers()}, nil)
-	if arrived := reply.GetArrived(); len(arrived.GetPeople()) > 0 {
-		_, _ = g.command(ctx, &clusterpb.Command{Room: m.GetFrom(), Arrived: arrived}, nil)
+	reply, _ := g.command(ctx, &clusterpb.Command{Room: question.GetTo(), Invite: question}, nil)
+	answer := reply.GetInvited()
+	if full := reply.GetOutcome().GetRejected(); full != nil {
+		answer = room.RefuseMovers(question, full)
+	}
+	if answer != nil {
+		_, _ = g.command(ctx, &clusterpb.Command{Room: question.GetFrom(), Invited: answer}, nil)
 	}
 }

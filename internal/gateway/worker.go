@@ -195,8 +195,8 @@ func (w *worker) receive(encoded []byte) error {
 	if evictions := m.GetEvictions(); evictions != nil {
 		go w.g.passOn(evictions)
 	}
-	if inquiry := m.GetInquiry(); inquiry != nil {
-		go w.g.inquire(inquiry)
+	if question := m.GetInvite(); question != nil {
+		go w.g.invite(question)
 	}
 	if l := w.route(m); l != nil {
 		l.hear(m)

@@ -22,7 +22,7 @@ func (d decision) aboutAbsent(identity string, change *signalpb.Change) *signalp
 	case change.GetLeave() != nil:
 		d.barAbsent(identity)
 		return nil
-	case change.GetGrants() != nil && (d.Guest(identity) != nil || d.Departed(identity) != nil):
+	case change.GetGrants() != nil && (d.Guest(identity) != nil || d.Departed(identity) != nil || d.takesFromForgotten(change.GetGrants())):
 		return d.grantAbsent(identity, change.GetGrants())
 	}
 	return refuse(signalpb.Error_CODE_NOT_FOUND, "nobody in the room has the identity %s", quoted(identity))
@@ -36,11 +36,16 @@ func (d decision) grantAbsent(identity string, change *signalpb.GrantsChange) *s
 			return refusal
 		}
 	}
-	forgotten := override.Signed == nil && d.RecentlyDeparted(identity) == nil && guest == nil
+	forgotten := override.Signed == nil && d.RecentlyDeparted(identity).GetParticipant() == 0 && guest == nil
 	if forgotten && givesAnew(change, departed.GetOverride()) { // No newer token could be seen to differ, and so end it.
-		return refuse(signalpb.Error_CODE_INVALID, "%s left too long ago to be given a grant: put it in her next token", quoted(identity))
+		return refuse(signalpb.Error_CODE_INVALID, "the room does not know the token of %s, so she cannot be given a grant: put it in her next token", quoted(identity))
 	}
 	return d.override(&signalpb.Granted{UnlistedIdentity: identity}, override, change)
+}
+
+// takesFromForgotten reports whether a change gives nothing, in a meeting so large that an unknown identity may have been in it.
+func (d decision) takesFromForgotten(change *signalpb.GrantsChange) bool {
+	return joining.MayForget(d.lastID) && !givesAnew(change, nil)
 }
 
 // givesAnew reports whether a change gives a grant of which an earlier override, which may be nil, says nothing.

@@ -104,7 +104,7 @@ func TestTheGrantsOfSomebodyWhoIsAbsentCanBeChanged(t *testing.T) {
 			s.asks(eve, accepted, `leave {}`)
 			s.orders("eve", accepted, `grants {publish: true}`)
 			s.expect(s.grantsOf(s.joins("eve", speaks, accepted)).Publish, "the grant back")
-			s.orders("nobody", notFound, `grants {publish: false}`)
+			s.orders("nobody", notFound, `grants {publish: true}`)
 		})
 	}
 }

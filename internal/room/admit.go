@@ -59,6 +59,7 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 	}
 	departed, signedKeys := s.LastSession(who.Identity), slices.Sorted(maps.Keys(who.Attributes))
 	grants, override := carriedGrants(departed, admission)
+	pass, rejoinedAs := lineage(admission, departed)
 	var brought *logpb.Former
 	if admission.Pass != nil {
 		var refusal *signalpb.Error
@@ -72,12 +73,15 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 			grants, override = continuedGrants(brought, admission)
 		}
 		departed, signedKeys = brought, admission.Pass.SignedKeys
+		if rejoinedAs != nil {
+			who.Name, who.Attributes, signedKeys = rejoinedAs.Name, rejoinedAs.Attributes, slices.Sorted(maps.Keys(rejoinedAs.Attributes))
+		}
 	}
 	offered, refusal := s.judgeOffer(admission, grants)
 	if refusal != nil {
 		return nil, refusal
 	}
-	if wait, refusal := s.Screen(secret, admission, grants, s.opensDoor(admission, brought)); refusal != nil {
+	if wait, refusal := s.Screen(secret, admission, grants, s.opensDoor(admission.Pass) && !brought.Removed); refusal != nil {
 		return nil, refusal
 	} else if wait {
 		return s.EnterWaitingRoom(secret, admission, grants)
@@ -93,11 +97,11 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 		IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, AskedUs: admission.AskedUs, //mutant:join-time
 		Continues: joining.Continued(admission.Previous), ContinuesLife: admission.Previous.GetLife(), DatesJoins: admission.TakesMissed,
 		Admitted:   grants.GetHidden() && s.Admitted(who.Identity),
-		SignedKeys: signedKeys, EditableAttributes: admission.EditableAttributes, DelayUs: admission.DelayUs, WantedUs: s.WantedUs(admission),
+		SignedKeys: signedKeys, EditableAttributes: admission.EditableAttributes, DelayUs: admission.DelayUs, Pass: pass,
 	}
 	who.Id, who.Grants = s.lastID+1, cmp.Or(grants, &signalpb.Grants{})
 	_, imposed := carriedRulings(departed, credentials, who.Attributes)
-	if brought != nil {
+	if brought != nil && rejoinedAs == nil {
 		maps.DeleteFunc(imposed, func(key, _ string) bool { return showsRuling(admission, key, brought.Rulings[key]) })
 	}
 	// An empty value only reserves its key, so the merge drops it.
@@ -110,9 +114,7 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 		Detail:      &logpb.Entry_Credentials{Credentials: credentials},
 		ClockSkewUs: admission.ClockSkewUs,
 		Brought:     brought,
+		RejoinedAs:  rejoinedAs,
 	}))
-	if s.Ended() {
-		entries[len(entries)-1].MovedUs = admission.Pass.GetMovedUs()
-	}
 	return append(entries, offered...), nil
 }

@@ -45,7 +45,7 @@ func NeedsTime(entry *logpb.Entry) bool {
 		return true
 	}
 	switch entry.Detail.(type) {
-	case *logpb.Entry_RefusedSecret, *logpb.Entry_Recovered, *logpb.Entry_Opened, *logpb.Entry_Recording, *logpb.Entry_ExpectsMovers:
+	case *logpb.Entry_RefusedSecret, *logpb.Entry_Recovered, *logpb.Entry_Opened, *logpb.Entry_Recording, *logpb.Entry_Invited:
 		return true
 	}
 	return entry.Command != 0 || configures(entry) || entry.Sender != nil
@@ -111,8 +111,8 @@ func (s *State) applyDetail(entry *logpb.Entry) {
 		s.recordings = s.recordings.With(entry)
 	case *logpb.Entry_Moving:
 		s.applyMoving(detail.Moving, entry.TimeUs)
-	case *logpb.Entry_Arrived:
-		s.ApplyArrived(detail.Arrived)
+	case *logpb.Entry_Invited:
+		s.ApplyInvitations(detail.Invited, entry.TimeUs)
 	case *logpb.Entry_Tallies:
 		s.applyTallies(detail.Tallies)
 	case *logpb.Entry_Restored:
@@ -231,6 +231,7 @@ func (s *State) applyJoin(who *signalpb.Participant, entry *logpb.Entry, inherit
 	departed := s.ApplyJoin(who.Identity, credentials, entry.TimeUs)
 	before := cmp.Or(entry.Brought, departed)
 	m := &logpb.Member{Participant: who, Credentials: credentials, JoinedAt: s.position, Override: credentials.GetOverride(), SilencedBefore: before.GetSilenced()}
+	m.RejoinedAs = entry.RejoinedAs
 	inherit(m, before)
 	if s.keepsTallies() {
 		m.JoinedUs = entry.TimeUs
@@ -265,8 +266,9 @@ func (s *State) applyLeave(left *signalpb.Leave, entry *logpb.Entry) {
 	if m != nil {
 		if left.Reason == signalpb.Leave_REASON_MOVED {
 			s.ApplyPass(&logpb.KeptPass{SecretHash: held.GetSecretHash(), Pass: s.passOf(m, left.To, entry.TimeUs), UntilUs: entry.TimeUs + joining.PassMemory.Microseconds()})
+			s.ApplyMovedOn(left.Identity)
 		}
-		s.ApplyDeparture(m)
+		s.ApplyDeparture(m).MovedOn = left.To != "" && s.Version() >= version.Invitations
 		s.remove(m)
 	}
 	switch departed := s.RecentlyDeparted(left.Identity); {

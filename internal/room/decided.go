@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // A meeting never drops a ruling or an override, and nobody can be kept from leaving. So
@@ -16,14 +17,15 @@ const departedSize = 64
 type subjectOfDecisions interface {
 	GetRulings() map[string]*logpb.Ruling
 	GetOverride() *logpb.Override
+	GetRejoinedAs() *signalpb.Participant
 }
 
 // decidedSize is what the decisions about an identity will take of a snapshot once it has left.
 func decidedSize(identity string, who subjectOfDecisions) int {
-	if len(who.GetRulings()) == 0 && who.GetOverride() == nil {
+	if len(who.GetRulings()) == 0 && who.GetOverride() == nil && who.GetRejoinedAs() == nil {
 		return 0
 	}
-	return departedSize + proto.Size(&logpb.Former{Identity: identity, Rulings: who.GetRulings(), Override: who.GetOverride()})
+	return departedSize + proto.Size(&logpb.Former{Identity: identity, Rulings: who.GetRulings(), Override: who.GetOverride(), RejoinedAs: who.GetRejoinedAs()})
 }
 
 // countDecided adds up what is otherwise kept up to date by each change.

@@ -62,9 +62,9 @@ func (s *State) endMeeting(reason signalpb.End_Reason, nowUs int64) {
 		s.boundary = boundary{s.position, nowUs}
 		s.ApplyFinalEnd()
 		if reason == signalpb.End_REASON_EMPTY { // Those who were moved here while it stood empty have missed nothing.
-			s.closeThrough(s.visitedUs)
+			s.ApplyRevocation(s.visitedUs)
 		} else {
-			s.closeThrough(nowUs)
+			s.ApplyRevocation(nowUs)
 		}
 		s.visitedUs = 0
 	}

@@ -10,13 +10,14 @@ import (
 	"github.com/lanternwork/lantern/internal/names"
 	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/internal/room/recording"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// A move is decided in the log of the room that people leave, and nowhere else. One entry marks them, and their departures are then
-// owed, so a successor finishes what a crash has cut short. Each departure leaves a pass in the state. Her client is given that
+// Once the other room has invited them, a move is decided in the log of the room that people leave. One entry marks them, and their departures
+// are then owed, so a successor finishes what a crash has cut short. Each departure leaves a pass in the state. Her client is given that
 // with the end of its session, or of any later resume, and joins the other room with it. So she is never in both.
 
 // follows reports whether a participant's client would go where it is sent.
@@ -132,52 +133,71 @@ func (s *State) passOf(m *logpb.Member, to string, nowUs int64) *logpb.Pass {
 	who.Id, who.Grants = 0, nil
 	decided := joining.RecordOf(m)
 	decided.Participant, decided.Silenced, decided.Rulings = m.Participant.Id, silencedSources(m), portableRulings(m)
-	movedUs := max(s.WallUs(nowUs), m.Credentials.GetWantedUs()+1) // She may have come from a room whose clock is ahead.
+	decided.Pass, decided.RejoinedAs = 0, nil
 	return &logpb.Pass{
-		To: to, FromLife: uint64(s.MeetingID()), Participant: who, Decided: decided, MovedUs: movedUs,
-		Grants: cmp.Or(m.Override.GetSigned(), m.Credentials.GetGrants()), SignedKeys: signedKeys(m), EditableAttributes: m.Credentials.GetEditableAttributes(),
+		To: to, FromLife: uint64(s.MeetingID()), Participant: who, Decided: decided, MovedUs: s.WallUs(nowUs),
+		Invited: to != "" && s.Version() >= version.Invitations,
+		Grants:  cmp.Or(m.Override.GetSigned(), m.Credentials.GetGrants()), SignedKeys: signedKeys(m), EditableAttributes: m.Credentials.GetEditableAttributes(),
 	}
 }
 
-// checkArrival refuses a join with a pass if something has come between.
-func (s *State) checkArrival(admission *clusterpb.Admission, now time.Duration) *signalpb.Error {
-	identity, pass := admission.Participant.Identity, admission.Pass
-	last := s.LastSession(identity)
-	letBack := s.Removal(identity).GetReturned() || last != nil && !last.Removed
-	arriving := admission.Previous == nil && !joining.LeadsBack(pass)
-	switch {
-	// Her token was signed for another room, so however new it is, it lifts no removal here.
-	case s.Barred(identity, 0, now) && !letBack:
-		return refuse(signalpb.Error_CODE_FORBIDDEN, "you were removed from the room")
-	case arriving && s.WallUs(s.history().ClosedUs) > pass.MovedUs:
-		return refuse(signalpb.Error_CODE_FORBIDDEN, "the meeting that you were moved to has ended")
-	}
-	return s.CheckPass(admission)
-}
-
-// opensDoor reports whether a pass takes its holder past a lock and the waiting room. Brought is nil if she has none.
-func (s *State) opensDoor(admission *clusterpb.Admission, brought *logpb.Former) bool {
-	return brought != nil && !brought.Removed && s.followsMove(admission.Pass)
-}
-
-// followsMove reports whether this is the meeting that a pass was for, or the first that anybody came to after that had ended empty.
-// Unless the timeline reaches back to the move, another may have come between, in a log that has gone.
-func (s *State) followsMove(pass *logpb.Pass) bool {
-	before := func(us int64) bool { return s.WallUs(us) <= pass.MovedUs }
-	history := s.history()
-	startedUs := cmp.Or(history.MovedUs, s.WallUs(s.Started().Microseconds())) // A meeting that a mover began dates from her move.
-	noneBetween, startedSoon := history.SinceUs != 0 && before(history.SinceUs), startedUs-joining.JoinMemory.Microseconds() <= pass.MovedUs
-	return before(history.ClosedUs) && (s.Ended() || noneBetween || startedSoon)
+// opensDoor is OpensDoor, but also takes a pass of version 5 during the upgrade. That has only its date to show which meeting it is for.
+func (s *State) opensDoor(pass *logpb.Pass) bool {
+	uninvited := pass != nil && !pass.Invited && !joining.LeadsBack(pass) && s.Version() < version.Invitations
+	return s.OpensDoor(pass) || uninvited && s.WallUs(s.history().Ended.GetTimeUs()) <= pass.MovedUs
 }
 
 // bring returns what holds for somebody who joins with a pass, given the room's own record of her, which may be nil.
 func (s *State) bring(admission *clusterpb.Admission, local *logpb.Former, now time.Duration) (*logpb.Former, *signalpb.Error) {
 	if local != nil && admission.Previous == nil {
 		local = proto.CloneOf(local)
-		local.Override = awaiting(local.Override, admission)
+		local.Override = awaiting(local, admission)
 	}
-	brought, refusal := joining.Bring(admission, local, s.followsMove(admission.Pass))
-	return brought, cmp.Or(refusal, s.checkArrival(admission, now))
+	brought, refusal := joining.Bring(admission, local)
+	return brought, cmp.Or(refusal, s.CheckRemoval(admission.Participant.Identity, now), s.CheckPass(admission))
+}
+
+// lineage returns the pass that began the stay which a join begins or continues, or 0. If a token has continued that stay,
+// it also returns whom that described, since the pass must not bring back what it replaced. Last is the identity's last stay, or nil.
+func lineage(admission *clusterpb.Admission, last *logpb.Former) (pass uint64, rejoinedAs *signalpb.Participant) {
+	switch who := admission.Participant; {
+	case admission.Pass != nil && admission.Previous != nil:
+		return joining.PassID(admission.Pass), last.GetRejoinedAs()
+	case admission.Pass != nil:
+		return joining.PassID(admission.Pass), nil
+	case admission.Previous != nil && last.GetPass() != 0:
+		return last.Pass, &signalpb.Participant{Name: who.Name, Attributes: who.Attributes}
+	}
+	return 0, nil
+}
+
+// TakeMovers decides another room's question. The entry is nil if it changes nothing.
+func (s *State) TakeMovers(question *clusterpb.Invite, now time.Duration) (*logpb.Entry, *clusterpb.Invited) {
+	if s.Version() < version.Invitations {
+		return nil, RefuseMovers(question, UpgradeUnderWay())
+	}
+	entry, answer := s.Invite(question, now)
+	if entry == nil {
+		return nil, answer
+	}
+	if refusal := s.checkSpace(entry); refusal != nil {
+		return nil, RefuseMovers(question, refusal)
+	}
+	return entry, answer
+}
+
+// RefuseMovers returns the answer that refuses all the people of a question.
+func RefuseMovers(question *clusterpb.Invite, why *signalpb.Error) *clusterpb.Invited {
+	answer := &clusterpb.Invited{AskedUs: question.AskedUs, Refusal: why}
+	for _, mover := range question.People {
+		answer.Refused = append(answer.Refused, mover.Participant)
+	}
+	return answer
+}
+
+// UpgradeUnderWay refuses a move while either room may have an owner that knows no invitations.
+func UpgradeUnderWay() *signalpb.Error {
+	return retryLater(refuse(signalpb.Error_CODE_UNAVAILABLE, "nobody can be moved to another room until the cluster's upgrade is finished"))
 }
 
 // showsRuling reports whether a pass's attributes already allow for a key's ruling: the pass has

@@ -95,15 +95,20 @@ func remainsOf(override *logpb.Override, held *signalpb.Grants, issuedUs int64) 
 	return &logpb.Superseded{Denials: denialsOf(override), GivenUs: lastGiven(override), IssuedUs: issuedUs, DecidedFor: held}
 }
 
-// awaiting returns what is left of a room's own override, which may be nil, for somebody who is moved back there.
-// Her pass replaces the promotions that earlier ones had brought. Denials stay, since the room may have their only copy.
+// awaiting returns what is left of the override in a room's record, which may be nil, for somebody who is moved back there.
+// Her pass replaces the promotions that earlier ones had brought. So it does their denials, unless the room has the only copy, since she was not moved on.
 // The room may not have seen her token, so a promotion from before that needs the pass to confirm it.
-func awaiting(own *logpb.Override, admission *clusterpb.Admission) *logpb.Override {
+func awaiting(local *logpb.Former, admission *clusterpb.Admission) *logpb.Override {
+	own := proto.CloneOf(local.Override)
 	if own == nil {
 		return nil
 	}
+	if local.MovedOn && own.Change != nil {
+		for _, grant := range own.Brought {
+			own.Change.ProtoReflect().Clear(joining.GrantField(grant))
+		}
+	}
 	confirmed := joining.SetTimes(admission.Pass.Decided.GetOverride())
-	own = proto.CloneOf(own)
 	for grant, setUs := range given(own) {
 		if unconfirmed := confirmed[grant] == 0 && setUs < admission.IssuedUs; unconfirmed || slices.Contains(own.Brought, grant) {
 			own.Change.ProtoReflect().Clear(joining.GrantField(grant))

@@ -178,5 +178,5 @@ func (s *State) addsDecisions(entry *logpb.Entry) bool {
 			}
 		}
 	}
-	return event.GetGranted() != nil
+	return event.GetGranted() != nil || entry.RejoinedAs != nil
 }

@@ -17,7 +17,7 @@ type target struct{ meeting, saved bool }
 // Question returns what a gateway asks the store, to find the log that can decide a command.
 func Question(command *clusterpb.Command) *clusterpb.Locate {
 	question := &clusterpb.Locate{
-		Room: command.Room, Create: command.Create || command.Restore != nil, ExpectedSize: command.GetExpectedSize(),
+		Room: command.Room, Create: command.Create || command.Restore != nil || command.Invite != nil, ExpectedSize: command.GetExpectedSize(),
 		KeepAnswer: command.Digest != 0 && !namesMeeting(command),
 	}
 	question.Wake = !command.Create && !namesMeeting(command) && (command.Delete || sets(command) || removes(command))

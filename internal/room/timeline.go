@@ -67,23 +67,16 @@ func (s *State) trackTimeline(entry *logpb.Entry) {
 	case crossed && s.Ended():
 		t.Ended = now()
 	case crossed:
-		t.Started, t.Detached, t.MovedUs = now(), nil, 0
+		t.Started, t.Detached = now(), nil
 	case t.Detached == nil && s.detached():
 		t.Detached = now()
 	}
-	t.MovedUs, t.SinceUs = cmp.Or(entry.MovedUs, t.MovedUs), cmp.Or(t.SinceUs, entry.TimeUs)
+	t.SinceUs = cmp.Or(t.SinceUs, entry.TimeUs)
 	if configures(entry) {
 		t.Configured = now() //mutant:note-configured
 	}
 	if deletes := configures(entry) && entry.Saving != nil && entry.Saving.Saved == nil; deletes {
-		s.closeThrough(entry.TimeUs)
-	}
-}
-
-// closeThrough turns away whoever was moved here by some time, and has yet to arrive.
-func (s *State) closeThrough(us int64) {
-	if s.timeline != nil {
-		s.timeline.ClosedUs = max(s.timeline.ClosedUs, us)
+		s.ApplyRevocation(entry.TimeUs)
 	}
 }
 

@@ -134,11 +134,8 @@ func TestAPassOpensADoorButLiftsNoRemovalOrCap(t *testing.T) {
 		b.join(b.pass("bob"))
 		b.admin(`policy{locked:true waiting_room:true max_participants:1}`)
 		ada := a.join(a.follower("ada"))
-		expect(t, "a full room", ada.sendTo(b).closed.GetCode(), signalpb.Error_CODE_LIMIT)
-		a.join(a.pass("cy"))
-		a.admin(`policy{max_participants:1}`)
-		ada = a.join(a.byPass(ada.moved, a))
-		expect(t, "she has her seat back", ada.attached != nil, true)
+		expect(t, "those whom a full room refuses", a.moveAll("b").GetRefused(), 1)
+		expect(t, "she is still in her seat", ada.closed == nil && a.state().Size() == 1, true)
 
 		b.admin(`policy{max_participants:0}`)
 		expect(t, "she is past the lock", ada.sendTo(b).attached != nil, true)
@@ -219,9 +216,11 @@ func TestAHiddenViewerCanBeShown(t *testing.T) {
 		expect(t, "after she has written", host.ask(promote), 0)
 		d.move((*Worker).Kill)
 		expect(t, "she may publish", d.join(d.byPass(ada.moved, d)).shown().GetGrants().GetPublish(), true)
-		expect(t, "and after a reload", hidden().shown().GetGrants().GetPublish(), true)
+		reloaded := hidden()
+		expect(t, "and after a reload", reloaded.shown().GetGrants().GetPublish(), true)
 		d.command(&clusterpb.Command{Identity: "ada", Change: changeOf(`grants{hidden:true}`)})
-		again := d.join(d.byPass(ada.moved, d)).attached.Grants
-		expect(t, "her first pass once she is hidden again", again.Hidden && !again.Publish, true)
+		expect(t, "her first pass once she is hidden again", d.join(d.byPass(ada.moved, d)).closed.GetReplaced(), true)
+		again := d.join(d.byPass(reloaded.moved, d)).attached.Grants
+		expect(t, "her second", again.Hidden && !again.Publish, true)
 	})
 }

@@ -10,7 +10,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -88,9 +87,7 @@ func TestABreakoutRevivesNoPromotionOfAnEarlierLesson(t *testing.T) {
 	})
 }
 
-// The breakout cannot tell a decision that has been withdrawn from one of which it has the only copy.
 func TestABreakoutRevivesNoMuteOrRoleOfAnEarlierLesson(t *testing.T) {
-	knownbug.Expect(t, "her role and her microphone: got map[role:leader] false")
 	atDesk(t, func(d *desk) {
 		ada := d.revisitBreakout(`grants{microphone:false}`, `attributes{values{key:"role" value:"leader"}}`)
 		expect(t, "her role and her microphone", fmt.Sprint(ada.shown().GetAttributes(), ada.mayTalk()), "map[] true")
@@ -125,9 +122,7 @@ func TestSomebodyWhoIsRemovedBeforeSheHearsOfHerMoveIsToldSo(t *testing.T) {
 	})
 }
 
-// The room keeps only the grants of a stay that has ended, and takes the rest from her pass.
 func TestARejoinByAPassBringsBackNoAttributeOfAReplacedToken(t *testing.T) {
-	knownbug.Expect(t, "her role: got teacher")
 	atDesk(t, func(a *desk) {
 		b, token := a.next("b"), a.signed("ada", "role", "teacher")
 		token.Transport.FollowsMoves = true

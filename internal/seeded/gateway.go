@@ -18,7 +18,7 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-const entriesSent, inquiries = "directory entries sent", "inquiries after movers"
+const entriesSent = "directory entries sent"
 
 // Gateway runs the production directory and session machine. Its links, its sockets and
 // its verdict on the store are models.
@@ -138,12 +138,11 @@ func (g *Gateway) linkTo(sw *Worker) *simConn {
 }
 
 // tell makes one attempt to give a command to its room's owner.
-func (g *Gateway) tell(m *clusterpb.Command, answered func(*clusterpb.FromWorker)) {
-	owner := g.directory.Owner(m.Room)
-	if owner.Worker == 0 {
+func (g *Gateway) tell(owner *logpb.Claim, m *clusterpb.Command, answered func(*clusterpb.FromWorker)) {
+	if owner.GetOwner().GetId() == 0 {
 		return
 	}
-	sw := g.w.workerOf(claimOf(owner).Owner)
+	sw := g.w.workerOf(owner.Owner)
 	near, far := g.w.link(&g.process, &sw.process, ms)
 	sw.serve(far)
 	listen(near, func(reply *clusterpb.FromWorker) {

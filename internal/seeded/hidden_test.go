@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -84,12 +83,15 @@ func TestAnAdmittedHiddenGuestIsShownOnlyIfThereIsASeat(t *testing.T) {
 
 // A room forgets hidden people altogether, so that an audience cannot fill its state.
 func TestAHiddenViewerWhoLeftLongAgoCanBeSilenced(t *testing.T) {
-	knownbug.Expect(t, "taking her grant to write: got CODE_NOT_FOUND")
 	atDesk(t, func(d *desk) {
 		d.join(d.pass("host"))
 		for i := range 1030 {
 			d.join(d.viewer(fmt.Sprint(i))).submit(changeOf(`leave {}`))
 		}
 		expect(t, "taking her grant to write", d.about("0", `grants {message: false}`), 0)
+		expect(t, "a promotion that no token could end", d.about("0", `grants {moderate: true}`), signalpb.Error_CODE_INVALID)
+		expect(t, "a promotion of a stranger", d.about("nobody", `grants {moderate: true}`), signalpb.Error_CODE_NOT_FOUND)
+		expect(t, "she may write when she is back", d.join(d.viewer("0")).attached.Grants.GetMessage(), false)
+		expect(t, "another may", d.join(d.viewer("1")).attached.Grants.GetMessage(), true)
 	})
 }

@@ -80,6 +80,7 @@ var unitMutants = []struct {
 	{"a client that cannot follow is not moved", "seeded", "TestAMoveIsSafeToRepeat", edits{mutate.True("move-followers")}},
 	{"a resume gets the pass", "seeded", "TestAPassWaitsThroughHandoffsAndTheMeetingsEnd", edits{mutate.Skip("pass-at-resume")}},
 	{"a pass keeps the log", "seeded", "TestAPassWaitsThroughHandoffsAndTheMeetingsEnd", edits{mutate.False("pass-keeps-log")}},
+	{"a pass needs its invitation", "seeded", "TestAPassStartsNoEndedBreakoutThatNoInquiryHasReached", edits{mutate.True("invitation")}},
 	{"an old pass undoes no decision", "seeded", "TestTwoRoomsDecisionsAreMergedGrantByGrant", edits{mutate.False("pass-undoes-nothing"), mutate.False("newer-grant-holds")}},
 	{"a successor finishes a move", "room", "TestASuccessorOwesTheRestOfAMove", edits{mutate.Value("finish-moves", "nil")}},
 

@@ -170,7 +170,8 @@ func TestATokenForAnotherRoomLiftsNoRemoval(t *testing.T) {
 		a.join(a.follower("ada"))
 		a.about("ada", `leave{}`)
 		a.w.Run(2 * time.Second)
-		expect(t, "her move", b.join(b.follower("ada")).sendTo(a).closed.GetCode(), forbidden)
+		b.join(b.follower("ada"))
+		expect(t, "those whose move is refused", b.moveAll(a.room).GetRefused(), 1)
 		expect(t, "her return, once the app has let her back", a.join(a.follower("ada")).sendTo(b).sendTo(a).closed, nil)
 	})
 }

@@ -85,7 +85,7 @@ func (w *World) addWorker() {
 	sw.Wall = func() time.Time { return w.wall(&sw.process) }
 	sw.Plane = plane.New(sw.Now, simHandshaker{}, plainKeys{})
 	sw.Launch = func(o *owner.Owner) { sw.actors = append(sw.actors, &simOwner{Owner: o}) }
-	sw.Handoffs.Dial, sw.Handoffs.ViaGateway, sw.Inquire = sw.dial, sw.askGateway, sw.inquire
+	sw.Handoffs.Dial, sw.Handoffs.ViaGateway, sw.Invite = sw.dial, sw.askGateway, sw.invite
 	sw.Background = func(task func()) { w.after(w.upTo(4*ms), &sw.process, task) }
 	if number%2 == 0 {
 		sw.Handoffs.SmallPrecopy = 0 // As for a room with heavy media.
@@ -232,15 +232,18 @@ func (sw *Worker) askGateway(m *clusterpb.Evictions) {
 	w.after(3*time.Second, &g.process, near.Close)
 }
 
-// inquire stands for the gateway that puts one room's inquiry to another, and brings the answer back.
-func (sw *Worker) inquire(m *clusterpb.Inquiry) {
-	g := sw.w.Gateways[0]
-	sw.w.Seen[inquiries]++
-	g.tell(&clusterpb.Command{Room: m.To, Coming: m.Movers}, func(reply *clusterpb.FromWorker) {
-		if arrived := reply.GetArrived(); len(arrived.GetPeople()) > 0 {
-			g.tell(&clusterpb.Command{Room: m.From, Arrived: arrived}, func(*clusterpb.FromWorker) {})
-		}
-	})
+// invite stands for the gateway that puts one room's question to another, and brings the answer back.
+func (sw *Worker) invite(m *clusterpb.Invite) {
+	g, command := sw.w.Gateways[0], &clusterpb.Command{Room: m.To, Invite: proto.CloneOf(m)}
+	call := g.next()
+	g.calls[call] = func(located *clusterpb.Reply) {
+		g.tell(located.GetClaim(), command, func(reply *clusterpb.FromWorker) {
+			if answer := reply.GetInvited(); answer != nil {
+				g.tell(claimOf(g.directory.Owner(m.From)), &clusterpb.Command{Room: m.From, Invited: answer}, func(*clusterpb.FromWorker) {})
+			}
+		})
+	}
+	g.shards.Send(0, &clusterpb.ToStore{Call: call, Kind: &clusterpb.ToStore_Locate{Locate: room.Question(command)}})
 }
 
 // handoffTap notes the requests on a successor's end of a link.

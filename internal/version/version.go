@@ -59,6 +59,8 @@ const (
 	ShardDates = 6
 	// Usage has tallies count bytes.
 	Usage = 6
+	// Invitations has a move's destination decide first. Until then a move is refused for a retry.
+	Invitations = 6
 	// Backups adds backups and restores, and the tombstones of deleted rooms.
 	Backups = 6
 	// CommandSkew has an admin command's entry say how far the shard's clock is from wall time, as a join's does.

@@ -76,15 +76,15 @@ func (k *keepalives) carry(w *Worker, evictions *clusterpb.Evictions) {
 	k.send(m, func(*link.Conn, bool) bool { return true })
 }
 
-// inquire gives an inquiry to one gateway. That is drawn afresh each time, so that a repeat gets past one that is stuck.
-func (k *keepalives) inquire(w *Worker, inquiry *clusterpb.Inquiry) {
+// invite gives a question to one gateway. That is drawn afresh each time, so that a repeat gets past one that is stuck.
+func (k *keepalives) invite(w *Worker, question *clusterpb.Invite) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if len(k.asks) == 0 {
 		return
 	}
 	chosen, m := slices.Collect(maps.Keys(k.asks))[rand.N(len(k.asks))], w.keepalive()
-	m.Inquiry = inquiry
+	m.Invite = question
 	k.send(m, func(to *link.Conn, _ bool) bool { return to == chosen })
 }
 

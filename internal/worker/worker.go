@@ -96,7 +96,7 @@ func New(name string, keys replica.Sealer, cores int) *Worker {
 		owners: map[string][]*owner.Owner{}, started: map[string]startedEpoch{}, early: map[string][]earlySessions{},
 		preparations: map[string]preparation{}, standbys: map[string]standby{},
 	}
-	w.Inquire = func(m *clusterpb.Inquiry) { w.keepalives.inquire(w, m) }
+	w.Invite = func(m *clusterpb.Invite) { w.keepalives.invite(w, m) }
 	w.Stopped, w.heart.worker = w.forget, w
 	w.heart.pinged, w.heart.stirred = make(chan struct{}, 1), make(chan struct{}, 1)
 	w.Handoffs = handoff.NewHub(handoff.Network{Now: func() time.Duration { return w.Now() }, Find: w.oldOwner})

@@ -15,4 +15,4 @@
 **What that missed.** An unsaved room that nobody had entered by a move knew of no pass. The [inquiry of bug 1410](1410-turning-back-passes-the-cap.md) now tells it, and keeps its log in the same way.
 `TestTheOnlyPassDoesNotStartAnEndedBreakoutAgain` fails without that. Keeping every ended meeting's log for 20 minutes would have been one line, but apps that move nobody would have paid for it.
 
-**Left.** An inquiry must get through before the ended meeting's log goes, which takes 15 to 30 s. None does if the first room's shard alone is down for all that time, from within a second of the move. `TestAPassStartsNoEndedBreakoutThatNoInquiryHasReached` is marked as expected to fail.
+**What that still missed.** No inquiry got through if the first room's shard alone was down for 15 to 30 s. [Invitations](../invitations.md) closed that, since a room with no log now refuses every pass. `TestAPassStartsNoEndedBreakoutThatNoInquiryHasReached` failed before.

@@ -14,4 +14,4 @@
 
 **What else was considered.** Letting any newer token end the promotion would lose it at her next reload. Keeping the grants of 100,000 people would add to every snapshot of a large meeting.
 
-**Left.** The hidden viewer is forgotten altogether, so that an audience cannot fill a room's state. The answer says so truly, and the limit is now in the manual. Removing her still works. `TestAHiddenViewerWhoLeftLongAgoCanBeSilenced` is marked as expected to fail.
+**The hidden viewer** is forgotten altogether, so that an audience cannot fill a room's state. So a meeting that is large enough to forget anybody now takes grants from any identity. The price is that a mistyped identity gets no 404 there. `TestAHiddenViewerWhoLeftLongAgoCanBeSilenced` failed before.

@@ -17,7 +17,8 @@ So somebody who is moved in takes a held seat, after a second. The review also f
 
 **Cost.** An exchange between full rooms takes up to a second longer. Somebody who closes her page on the way keeps newcomers from her seat for 5 minutes.
 
-**Left.** If a mover has taken her seat, or [an admission has](1680-a-held-seat-refused-an-admission.md), and she then turns back, the cap is still passed, since the other choice is to end her call. `TestAMoverLeavesHerSeatToSomebodyWhoTurnsBackLate` is marked as expected to fail.
+**What that missed.** If a mover had taken her seat, or [an admission had](1680-a-held-seat-refused-an-admission.md), and she then turned back, the cap was still passed.
+[Invitations](../invitations.md) replaced all of the above. A full room now refuses her before she leaves, and turning back obeys the cap. The tests are in `invitations_test.go`.
 
 **What else was considered.** Holding every seat for 5 minutes would keep it empty after every move. Refusing her would end her call.
 The gateway that lets her in could report that unasked, but nothing would repeat the report after its crash, and it would not mend [bug 1403](1403-a-late-pass-restarted-a-breakout.md).

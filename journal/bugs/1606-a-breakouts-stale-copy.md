@@ -12,4 +12,5 @@
 
 **Cost.** A few bytes for each such grant.
 
-**Left.** The mute and the attribute still return. Two tries at dropping those too [let people shed a mute](1682-a-pass-dropped-a-mute.md), which is worse. `TestABreakoutRevivesNoMuteOrRoleOfAnEarlierLesson` is marked as expected to fail.
+**What that missed.** The mute and the attribute still returned, and two tries at dropping those too [let people shed a mute](1682-a-pass-dropped-a-mute.md).
+The room now notes whether she left it by a move. If so, her pass replaces all that she had brought. Otherwise the room has the only copy, and keeps it. `TestABreakoutRevivesNoMuteOrRoleOfAnEarlierLesson` failed before.

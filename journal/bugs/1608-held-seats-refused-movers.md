@@ -11,3 +11,5 @@
 **Tests.** `TestTwoFullRoomsCanSwapPeople` and `TestASeatIsFreedThoughTheOtherMeetingHasEndedSince` fail without it.
 
 **Cost.** A part of bug 1410 stays open.
+
+**Later.** [Invitations](../invitations.md) replaced these held seats, and their tests.

@@ -7,4 +7,4 @@ The move was answered with 200, and she was told that the meeting had ended. Tha
 
 **The cause,** from reading. `checkArrival` compares one shard's date of the end with the other's date of the move, and `AgreedSkew` takes an error of up to a second for none.
 
-**The bug is open.** No fix was tried, and it has no test.
+**Fix.** [Invitations](../invitations.md) put the move and the end in one log. `TestTheFirstRoomsClockDecidesNoArrival` shifts a pass's date by a minute each way.

@@ -6,4 +6,4 @@
 
 **The cause** is thought to be that such a saved room has no timeline, so its lock cannot be dated against the move.
 
-**The bug is open, and has no test.** One change fixed this and bug 1685 on a real upgrade. It adds stored fields that nobody else had tried to break, so it was not merged.
+**Fix.** [Invitations](../invitations.md) open a door without any date, so the timeline is no longer read. No test saves the lock with that release.

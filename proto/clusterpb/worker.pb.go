@@ -307,7 +307,7 @@ type FromWorker struct {
 	//	*FromWorker_Outcome
 	//	*FromWorker_Connections
 	//	*FromWorker_Assignment
-	//	*FromWorker_Arrived
+	//	*FromWorker_Invited
 	//	*FromWorker_Welcomes
 	//	*FromWorker_Roster
 	Kind isFromWorker_Kind `protobuf_oneof:"kind"`
@@ -327,8 +327,8 @@ type FromWorker struct {
 	Subscription uint64 `protobuf:"varint,13,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	// In a keepalive: for the gateway to pass on, if it can.
 	Evictions *Evictions `protobuf:"bytes,90,opt,name=evictions,proto3" json:"evictions,omitempty"`
-	// In a keepalive: for the gateway to put to the other room.
-	Inquiry       *Inquiry `protobuf:"bytes,182,opt,name=inquiry,proto3" json:"inquiry,omitempty"`
+	// In a keepalive: for the gateway to carry. From version 6.
+	Invite        *Invite `protobuf:"bytes,701,opt,name=invite,proto3" json:"invite,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -431,10 +431,10 @@ func (x *FromWorker) GetAssignment() *SealedAssignment {
 	return nil
 }
 
-func (x *FromWorker) GetArrived() *logpb.Movers {
+func (x *FromWorker) GetInvited() *Invited {
 	if x != nil {
-		if x, ok := x.Kind.(*FromWorker_Arrived); ok {
-			return x.Arrived
+		if x, ok := x.Kind.(*FromWorker_Invited); ok {
+			return x.Invited
 		}
 	}
 	return nil
@@ -507,9 +507,9 @@ func (x *FromWorker) GetEvictions() *Evictions {
 	return nil
 }
 
-func (x *FromWorker) GetInquiry() *Inquiry {
+func (x *FromWorker) GetInvite() *Invite {
 	if x != nil {
-		return x.Inquiry
+		return x.Invite
 	}
 	return nil
 }
@@ -552,9 +552,9 @@ type FromWorker_Assignment struct {
 	Assignment *SealedAssignment `protobuf:"bytes,160,opt,name=assignment,proto3,oneof"`
 }
 
-type FromWorker_Arrived struct {
-	// Answers a Command about movers, with those of them who have arrived.
-	Arrived *logpb.Movers `protobuf:"bytes,181,opt,name=arrived,proto3,oneof"`
+type FromWorker_Invited struct {
+	// Answers a Command with invite or invited.
+	Invited *Invited `protobuf:"bytes,700,opt,name=invited,proto3,oneof"`
 }
 
 type FromWorker_Welcomes struct {
@@ -579,36 +579,39 @@ func (*FromWorker_Connections) isFromWorker_Kind() {}
 
 func (*FromWorker_Assignment) isFromWorker_Kind() {}
 
-func (*FromWorker_Arrived) isFromWorker_Kind() {}
+func (*FromWorker_Invited) isFromWorker_Kind() {}
 
 func (*FromWorker_Welcomes) isFromWorker_Kind() {}
 
 func (*FromWorker_Roster) isFromWorker_Kind() {}
 
-// Inquiry asks which of the people whom one room has moved to another have arrived. The first room repeats it until all have.
-type Inquiry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
-	Movers        *logpb.Movers          `protobuf:"bytes,3,opt,name=movers,proto3" json:"movers,omitempty"`
+// Invite asks a room to take some people. Any gateway carries it there, and the answer back. Either may be lost or repeated.
+type Invite struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	From     string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To       string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	FromLife uint64                 `protobuf:"varint,3,opt,name=from_life,json=fromLife,proto3" json:"from_life,omitempty"`
+	// It names the move, and rises on the clock of the room that asks.
+	AskedUs       int64           `protobuf:"varint,4,opt,name=asked_us,json=askedUs,proto3" json:"asked_us,omitempty"`
+	People        []*Invite_Mover `protobuf:"bytes,5,rep,name=people,proto3" json:"people,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Inquiry) Reset() {
-	*x = Inquiry{}
+func (x *Invite) Reset() {
+	*x = Invite{}
 	mi := &file_clusterpb_worker_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Inquiry) String() string {
+func (x *Invite) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Inquiry) ProtoMessage() {}
+func (*Invite) ProtoMessage() {}
 
-func (x *Inquiry) ProtoReflect() protoreflect.Message {
+func (x *Invite) ProtoReflect() protoreflect.Message {
 	mi := &file_clusterpb_worker_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -620,28 +623,112 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
-func (*Inquiry) Descriptor() ([]byte, []int) {
+// Deprecated: Use Invite.ProtoReflect.Descriptor instead.
+func (*Invite) Descriptor() ([]byte, []int) {
 	return file_clusterpb_worker_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Inquiry) GetFrom() string {
+func (x *Invite) GetFrom() string {
 	if x != nil {
 		return x.From
 	}
 	return ""
 }
 
-func (x *Inquiry) GetTo() string {
+func (x *Invite) GetTo() string {
 	if x != nil {
 		return x.To
 	}
 	return ""
 }
 
-func (x *Inquiry) GetMovers() *logpb.Movers {
+func (x *Invite) GetFromLife() uint64 {
 	if x != nil {
-		return x.Movers
+		return x.FromLife
+	}
+	return 0
+}
+
+func (x *Invite) GetAskedUs() int64 {
+	if x != nil {
+		return x.AskedUs
+	}
+	return 0
+}
+
+func (x *Invite) GetPeople() []*Invite_Mover {
+	if x != nil {
+		return x.People
+	}
+	return nil
+}
+
+// Invited answers an Invite, once its invitations have committed.
+type Invited struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	AskedUs  int64                  `protobuf:"varint,1,opt,name=asked_us,json=askedUs,proto3" json:"asked_us,omitempty"`
+	Accepted []uint32               `protobuf:"varint,2,rep,packed,name=accepted,proto3" json:"accepted,omitempty"`
+	Refused  []uint32               `protobuf:"varint,3,rep,packed,name=refused,proto3" json:"refused,omitempty"`
+	// The reason for one of those. With a time to retry it is about the whole move.
+	Refusal       *signalpb.Error `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Invited) Reset() {
+	*x = Invited{}
+	mi := &file_clusterpb_worker_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Invited) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Invited) ProtoMessage() {}
+
+func (x *Invited) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_worker_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Invited.ProtoReflect.Descriptor instead.
+func (*Invited) Descriptor() ([]byte, []int) {
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Invited) GetAskedUs() int64 {
+	if x != nil {
+		return x.AskedUs
+	}
+	return 0
+}
+
+func (x *Invited) GetAccepted() []uint32 {
+	if x != nil {
+		return x.Accepted
+	}
+	return nil
+}
+
+func (x *Invited) GetRefused() []uint32 {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
+func (x *Invited) GetRefusal() *signalpb.Error {
+	if x != nil {
+		return x.Refusal
 	}
 	return nil
 }
@@ -657,7 +744,7 @@ type SealedAssignment struct {
 
 func (x *SealedAssignment) Reset() {
 	*x = SealedAssignment{}
-	mi := &file_clusterpb_worker_proto_msgTypes[3]
+	mi := &file_clusterpb_worker_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +756,7 @@ func (x *SealedAssignment) String() string {
 func (*SealedAssignment) ProtoMessage() {}
 
 func (x *SealedAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[3]
+	mi := &file_clusterpb_worker_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +769,7 @@ func (x *SealedAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedAssignment.ProtoReflect.Descriptor instead.
 func (*SealedAssignment) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{3}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SealedAssignment) GetAssignment() *adminpb.Assignment {
@@ -716,7 +803,7 @@ type Dtls struct {
 
 func (x *Dtls) Reset() {
 	*x = Dtls{}
-	mi := &file_clusterpb_worker_proto_msgTypes[4]
+	mi := &file_clusterpb_worker_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +815,7 @@ func (x *Dtls) String() string {
 func (*Dtls) ProtoMessage() {}
 
 func (x *Dtls) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[4]
+	mi := &file_clusterpb_worker_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +828,7 @@ func (x *Dtls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dtls.ProtoReflect.Descriptor instead.
 func (*Dtls) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{4}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Dtls) GetKind() isDtls_Kind {
@@ -846,7 +933,7 @@ type Evictions struct {
 
 func (x *Evictions) Reset() {
 	*x = Evictions{}
-	mi := &file_clusterpb_worker_proto_msgTypes[5]
+	mi := &file_clusterpb_worker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +945,7 @@ func (x *Evictions) String() string {
 func (*Evictions) ProtoMessage() {}
 
 func (x *Evictions) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[5]
+	mi := &file_clusterpb_worker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +958,7 @@ func (x *Evictions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evictions.ProtoReflect.Descriptor instead.
 func (*Evictions) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{5}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Evictions) GetOf() *logpb.Worker {
@@ -932,7 +1019,7 @@ type Attach struct {
 
 func (x *Attach) Reset() {
 	*x = Attach{}
-	mi := &file_clusterpb_worker_proto_msgTypes[6]
+	mi := &file_clusterpb_worker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1031,7 @@ func (x *Attach) String() string {
 func (*Attach) ProtoMessage() {}
 
 func (x *Attach) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[6]
+	mi := &file_clusterpb_worker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1044,7 @@ func (x *Attach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attach.ProtoReflect.Descriptor instead.
 func (*Attach) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Attach) GetRoom() string {
@@ -1091,7 +1178,7 @@ type Resumes struct {
 
 func (x *Resumes) Reset() {
 	*x = Resumes{}
-	mi := &file_clusterpb_worker_proto_msgTypes[7]
+	mi := &file_clusterpb_worker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1190,7 @@ func (x *Resumes) String() string {
 func (*Resumes) ProtoMessage() {}
 
 func (x *Resumes) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[7]
+	mi := &file_clusterpb_worker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1203,7 @@ func (x *Resumes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resumes.ProtoReflect.Descriptor instead.
 func (*Resumes) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Resumes) GetRoom() string {
@@ -1160,7 +1247,7 @@ type Resumption struct {
 
 func (x *Resumption) Reset() {
 	*x = Resumption{}
-	mi := &file_clusterpb_worker_proto_msgTypes[8]
+	mi := &file_clusterpb_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1259,7 @@ func (x *Resumption) String() string {
 func (*Resumption) ProtoMessage() {}
 
 func (x *Resumption) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[8]
+	mi := &file_clusterpb_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1272,7 @@ func (x *Resumption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resumption.ProtoReflect.Descriptor instead.
 func (*Resumption) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Resumption) GetSession() uint64 {
@@ -1278,7 +1365,7 @@ type Welcomes struct {
 
 func (x *Welcomes) Reset() {
 	*x = Welcomes{}
-	mi := &file_clusterpb_worker_proto_msgTypes[9]
+	mi := &file_clusterpb_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1377,7 @@ func (x *Welcomes) String() string {
 func (*Welcomes) ProtoMessage() {}
 
 func (x *Welcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[9]
+	mi := &file_clusterpb_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1390,7 @@ func (x *Welcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcomes.ProtoReflect.Descriptor instead.
 func (*Welcomes) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Welcomes) GetEpoch() uint64 {
@@ -1338,7 +1425,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_clusterpb_worker_proto_msgTypes[10]
+	mi := &file_clusterpb_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1437,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[10]
+	mi := &file_clusterpb_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1450,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Welcome) GetSession() uint64 {
@@ -1403,7 +1490,7 @@ type RosterUpdate struct {
 
 func (x *RosterUpdate) Reset() {
 	*x = RosterUpdate{}
-	mi := &file_clusterpb_worker_proto_msgTypes[11]
+	mi := &file_clusterpb_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1502,7 @@ func (x *RosterUpdate) String() string {
 func (*RosterUpdate) ProtoMessage() {}
 
 func (x *RosterUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[11]
+	mi := &file_clusterpb_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1515,7 @@ func (x *RosterUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterUpdate.ProtoReflect.Descriptor instead.
 func (*RosterUpdate) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RosterUpdate) GetSubscription() uint64 {
@@ -1471,7 +1558,7 @@ type RosterItem struct {
 
 func (x *RosterItem) Reset() {
 	*x = RosterItem{}
-	mi := &file_clusterpb_worker_proto_msgTypes[12]
+	mi := &file_clusterpb_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1570,7 @@ func (x *RosterItem) String() string {
 func (*RosterItem) ProtoMessage() {}
 
 func (x *RosterItem) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[12]
+	mi := &file_clusterpb_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1583,7 @@ func (x *RosterItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterItem.ProtoReflect.Descriptor instead.
 func (*RosterItem) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RosterItem) GetId() uint32 {
@@ -1556,7 +1643,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_clusterpb_worker_proto_msgTypes[13]
+	mi := &file_clusterpb_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1655,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[13]
+	mi := &file_clusterpb_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1668,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Admission) GetParticipant() *signalpb.Participant {
@@ -1723,7 +1810,7 @@ type Detach struct {
 
 func (x *Detach) Reset() {
 	*x = Detach{}
-	mi := &file_clusterpb_worker_proto_msgTypes[14]
+	mi := &file_clusterpb_worker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1822,7 @@ func (x *Detach) String() string {
 func (*Detach) ProtoMessage() {}
 
 func (x *Detach) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[14]
+	mi := &file_clusterpb_worker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1835,7 @@ func (x *Detach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detach.ProtoReflect.Descriptor instead.
 func (*Detach) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Detach) GetSuccessor() *logpb.Claim {
@@ -1776,7 +1863,7 @@ type Keepalive struct {
 
 func (x *Keepalive) Reset() {
 	*x = Keepalive{}
-	mi := &file_clusterpb_worker_proto_msgTypes[15]
+	mi := &file_clusterpb_worker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1875,7 @@ func (x *Keepalive) String() string {
 func (*Keepalive) ProtoMessage() {}
 
 func (x *Keepalive) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[15]
+	mi := &file_clusterpb_worker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1888,7 @@ func (x *Keepalive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keepalive.ProtoReflect.Descriptor instead.
 func (*Keepalive) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Keepalive) GetAsk() bool {
@@ -1823,7 +1910,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_clusterpb_worker_proto_msgTypes[16]
+	mi := &file_clusterpb_worker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1922,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[16]
+	mi := &file_clusterpb_worker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1935,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Delivery) GetPosition() uint64 {
@@ -1915,17 +2002,16 @@ type Command struct {
 	Restore *RestoreLog `protobuf:"bytes,700,opt,name=restore,proto3" json:"restore,omitempty"`
 	// As in Admission.
 	ClockSkewUs int64 `protobuf:"zigzag64,701,opt,name=clock_skew_us,json=clockSkewUs,proto3" json:"clock_skew_us,omitempty"`
-	// Each of these is in place of a change, and is safe to repeat. The first has the people of an
-	// Inquiry, for the room that they go to. The second has that room's answer, for the one that they left. From version 5.
-	Coming        *logpb.Movers `protobuf:"bytes,180,opt,name=coming,proto3" json:"coming,omitempty"`
-	Arrived       *logpb.Movers `protobuf:"bytes,181,opt,name=arrived,proto3" json:"arrived,omitempty"`
+	// Each of these is in place of a change. The first is for the room that people go to, and the second for the one that they leave. From version 6.
+	Invite        *Invite  `protobuf:"bytes,702,opt,name=invite,proto3" json:"invite,omitempty"`
+	Invited       *Invited `protobuf:"bytes,703,opt,name=invited,proto3" json:"invited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_clusterpb_worker_proto_msgTypes[17]
+	mi := &file_clusterpb_worker_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2023,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[17]
+	mi := &file_clusterpb_worker_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2036,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Command) GetRoom() string {
@@ -2107,16 +2193,16 @@ func (x *Command) GetClockSkewUs() int64 {
 	return 0
 }
 
-func (x *Command) GetComing() *logpb.Movers {
+func (x *Command) GetInvite() *Invite {
 	if x != nil {
-		return x.Coming
+		return x.Invite
 	}
 	return nil
 }
 
-func (x *Command) GetArrived() *logpb.Movers {
+func (x *Command) GetInvited() *Invited {
 	if x != nil {
-		return x.Arrived
+		return x.Invited
 	}
 	return nil
 }
@@ -2134,7 +2220,7 @@ type RestoreLog struct {
 
 func (x *RestoreLog) Reset() {
 	*x = RestoreLog{}
-	mi := &file_clusterpb_worker_proto_msgTypes[18]
+	mi := &file_clusterpb_worker_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2232,7 @@ func (x *RestoreLog) String() string {
 func (*RestoreLog) ProtoMessage() {}
 
 func (x *RestoreLog) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[18]
+	mi := &file_clusterpb_worker_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2245,7 @@ func (x *RestoreLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreLog.ProtoReflect.Descriptor instead.
 func (*RestoreLog) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RestoreLog) GetLogId() int64 {
@@ -2179,6 +2265,67 @@ func (x *RestoreLog) GetSaved() *logpb.Saved {
 func (x *RestoreLog) GetRemovals() []*logpb.Removal {
 	if x != nil {
 		return x.Removals
+	}
+	return nil
+}
+
+type Invite_Mover struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Participant uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	Identity    string                 `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	// Only those that bear on a seat.
+	Grants        *signalpb.Grants `protobuf:"bytes,3,opt,name=grants,proto3" json:"grants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Invite_Mover) Reset() {
+	*x = Invite_Mover{}
+	mi := &file_clusterpb_worker_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Invite_Mover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Invite_Mover) ProtoMessage() {}
+
+func (x *Invite_Mover) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_worker_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Invite_Mover.ProtoReflect.Descriptor instead.
+func (*Invite_Mover) Descriptor() ([]byte, []int) {
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *Invite_Mover) GetParticipant() uint32 {
+	if x != nil {
+		return x.Participant
+	}
+	return 0
+}
+
+func (x *Invite_Mover) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *Invite_Mover) GetGrants() *signalpb.Grants {
+	if x != nil {
+		return x.Grants
 	}
 	return nil
 }
@@ -2204,7 +2351,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\tevictions\x18Z \x01(\v2\x1a.lantern.cluster.EvictionsH\x00R\tevictions\x12,\n" +
 	"\x04dtls\x18\xaa\x01 \x01(\v2\x15.lantern.cluster.DtlsH\x00R\x04dtls\x12'\n" +
 	"\x0fstore_available\x18\x0f \x01(\bR\x0estoreAvailableB\x06\n" +
-	"\x04kind\"\xef\x06\n" +
+	"\x04kind\"\xf9\x06\n" +
 	"\n" +
 	"FromWorker\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x04R\bsessions\x129\n" +
@@ -2215,8 +2362,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\vconnections\x18\x1e \x01(\v2\x1b.lantern.signal.ConnectionsH\x00R\vconnections\x12D\n" +
 	"\n" +
 	"assignment\x18\xa0\x01 \x01(\v2!.lantern.cluster.SealedAssignmentH\x00R\n" +
-	"assignment\x120\n" +
-	"\aarrived\x18\xb5\x01 \x01(\v2\x13.lantern.log.MoversH\x00R\aarrived\x127\n" +
+	"assignment\x125\n" +
+	"\ainvited\x18\xbc\x05 \x01(\v2\x18.lantern.cluster.InvitedH\x00R\ainvited\x127\n" +
 	"\bwelcomes\x18\n" +
 	" \x01(\v2\x19.lantern.cluster.WelcomesH\x00R\bwelcomes\x127\n" +
 	"\x06roster\x18\v \x01(\v2\x1d.lantern.cluster.RosterUpdateH\x00R\x06roster\x12)\n" +
@@ -2226,13 +2373,24 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\baudience\x18\b \x01(\rR\baudience\x12\x16\n" +
 	"\x06worker\x18\t \x01(\x06R\x06worker\x12\"\n" +
 	"\fsubscription\x18\r \x01(\x04R\fsubscription\x128\n" +
-	"\tevictions\x18Z \x01(\v2\x1a.lantern.cluster.EvictionsR\tevictions\x123\n" +
-	"\ainquiry\x18\xb6\x01 \x01(\v2\x18.lantern.cluster.InquiryR\ainquiryB\x06\n" +
-	"\x04kindJ\x04\b\f\x10\rJ\x04\b[\x10\\\"Z\n" +
-	"\aInquiry\x12\x12\n" +
+	"\tevictions\x18Z \x01(\v2\x1a.lantern.cluster.EvictionsR\tevictions\x120\n" +
+	"\x06invite\x18\xbd\x05 \x01(\v2\x17.lantern.cluster.InviteR\x06inviteB\x06\n" +
+	"\x04kindJ\x04\b\f\x10\rJ\x04\b[\x10\\J\x06\b\xb6\x01\x10\xb7\x01\"\x92\x02\n" +
+	"\x06Invite\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\tR\x02to\x12+\n" +
-	"\x06movers\x18\x03 \x01(\v2\x13.lantern.log.MoversR\x06movers\"l\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1b\n" +
+	"\tfrom_life\x18\x03 \x01(\x04R\bfromLife\x12\x19\n" +
+	"\basked_us\x18\x04 \x01(\x03R\aaskedUs\x125\n" +
+	"\x06people\x18\x05 \x03(\v2\x1d.lantern.cluster.Invite.MoverR\x06people\x1au\n" +
+	"\x05Mover\x12 \n" +
+	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x1a\n" +
+	"\bidentity\x18\x02 \x01(\tR\bidentity\x12.\n" +
+	"\x06grants\x18\x03 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\"\x8b\x01\n" +
+	"\aInvited\x12\x19\n" +
+	"\basked_us\x18\x01 \x01(\x03R\aaskedUs\x12\x1a\n" +
+	"\baccepted\x18\x02 \x03(\rR\baccepted\x12\x18\n" +
+	"\arefused\x18\x03 \x03(\rR\arefused\x12/\n" +
+	"\arefusal\x18\x04 \x01(\v2\x15.lantern.signal.ErrorR\arefusal\"l\n" +
 	"\x10SealedAssignment\x129\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x19.lantern.admin.AssignmentR\n" +
@@ -2332,7 +2490,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x03ask\x18\x01 \x01(\bR\x03ask\"<\n" +
 	"\bDelivery\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
-	"\x05event\x18\x02 \x01(\fR\x05event\"\xbf\x06\n" +
+	"\x05event\x18\x02 \x01(\fR\x05event\"\xd8\x06\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
@@ -2355,11 +2513,11 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\ttemporary\x18y \x01(\bR\ttemporary\x12G\n" +
 	"\x0frecorder_report\x18\xa0\x01 \x01(\v2\x1d.lantern.admin.RecorderReportR\x0erecorderReport\x126\n" +
 	"\arestore\x18\xbc\x05 \x01(\v2\x1b.lantern.cluster.RestoreLogR\arestore\x12#\n" +
-	"\rclock_skew_us\x18\xbd\x05 \x01(\x12R\vclockSkewUs\x12,\n" +
-	"\x06coming\x18\xb4\x01 \x01(\v2\x13.lantern.log.MoversR\x06coming\x12.\n" +
-	"\aarrived\x18\xb5\x01 \x01(\v2\x13.lantern.log.MoversR\aarrivedB\v\n" +
+	"\rclock_skew_us\x18\xbd\x05 \x01(\x12R\vclockSkewUs\x120\n" +
+	"\x06invite\x18\xbe\x05 \x01(\v2\x17.lantern.cluster.InviteR\x06invite\x123\n" +
+	"\ainvited\x18\xbf\x05 \x01(\v2\x18.lantern.cluster.InvitedR\ainvitedB\v\n" +
 	"\t_metadataB\x10\n" +
-	"\x0e_expected_size\"\x7f\n" +
+	"\x0e_expected_sizeJ\x06\b\xb4\x01\x10\xb5\x01J\x06\b\xb5\x01\x10\xb6\x01\"\x7f\n" +
 	"\n" +
 	"RestoreLog\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x03R\x05logId\x12(\n" +
@@ -2378,108 +2536,112 @@ func file_clusterpb_worker_proto_rawDescGZIP() []byte {
 	return file_clusterpb_worker_proto_rawDescData
 }
 
-var file_clusterpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_clusterpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_clusterpb_worker_proto_goTypes = []any{
 	(*ToWorker)(nil),               // 0: lantern.cluster.ToWorker
 	(*FromWorker)(nil),             // 1: lantern.cluster.FromWorker
-	(*Inquiry)(nil),                // 2: lantern.cluster.Inquiry
-	(*SealedAssignment)(nil),       // 3: lantern.cluster.SealedAssignment
-	(*Dtls)(nil),                   // 4: lantern.cluster.Dtls
-	(*Evictions)(nil),              // 5: lantern.cluster.Evictions
-	(*Attach)(nil),                 // 6: lantern.cluster.Attach
-	(*Resumes)(nil),                // 7: lantern.cluster.Resumes
-	(*Resumption)(nil),             // 8: lantern.cluster.Resumption
-	(*Welcomes)(nil),               // 9: lantern.cluster.Welcomes
-	(*Welcome)(nil),                // 10: lantern.cluster.Welcome
-	(*RosterUpdate)(nil),           // 11: lantern.cluster.RosterUpdate
-	(*RosterItem)(nil),             // 12: lantern.cluster.RosterItem
-	(*Admission)(nil),              // 13: lantern.cluster.Admission
-	(*Detach)(nil),                 // 14: lantern.cluster.Detach
-	(*Keepalive)(nil),              // 15: lantern.cluster.Keepalive
-	(*Delivery)(nil),               // 16: lantern.cluster.Delivery
-	(*Command)(nil),                // 17: lantern.cluster.Command
-	(*RestoreLog)(nil),             // 18: lantern.cluster.RestoreLog
-	(*signalpb.Request)(nil),       // 19: lantern.signal.Request
-	(*signalpb.Confirm)(nil),       // 20: lantern.signal.Confirm
-	(*signalpb.Report)(nil),        // 21: lantern.signal.Report
-	(*signalpb.LossyMessage)(nil),  // 22: lantern.signal.LossyMessage
-	(*signalpb.ServerMessage)(nil), // 23: lantern.signal.ServerMessage
-	(*signalpb.Event)(nil),         // 24: lantern.signal.Event
-	(*signalpb.Connections)(nil),   // 25: lantern.signal.Connections
-	(*logpb.Movers)(nil),           // 26: lantern.log.Movers
-	(*logpb.Pass)(nil),             // 27: lantern.log.Pass
-	(*adminpb.Assignment)(nil),     // 28: lantern.admin.Assignment
-	(*logpb.Worker)(nil),           // 29: lantern.log.Worker
-	(*HandoffRequest)(nil),         // 30: lantern.cluster.HandoffRequest
-	(*signalpb.Attached)(nil),      // 31: lantern.signal.Attached
-	(*signalpb.Route)(nil),         // 32: lantern.signal.Route
-	(*signalpb.Participant)(nil),   // 33: lantern.signal.Participant
-	(*signalpb.Grants)(nil),        // 34: lantern.signal.Grants
-	(*signalpb.Transport)(nil),     // 35: lantern.signal.Transport
-	(*signalpb.PreviousStay)(nil),  // 36: lantern.signal.PreviousStay
-	(*logpb.Credentials)(nil),      // 37: lantern.log.Credentials
-	(*signalpb.Track)(nil),         // 38: lantern.signal.Track
-	(*logpb.Claim)(nil),            // 39: lantern.log.Claim
-	(*signalpb.Change)(nil),        // 40: lantern.signal.Change
-	(*adminpb.RecorderReport)(nil), // 41: lantern.admin.RecorderReport
-	(*logpb.Saved)(nil),            // 42: lantern.log.Saved
-	(*logpb.Removal)(nil),          // 43: lantern.log.Removal
+	(*Invite)(nil),                 // 2: lantern.cluster.Invite
+	(*Invited)(nil),                // 3: lantern.cluster.Invited
+	(*SealedAssignment)(nil),       // 4: lantern.cluster.SealedAssignment
+	(*Dtls)(nil),                   // 5: lantern.cluster.Dtls
+	(*Evictions)(nil),              // 6: lantern.cluster.Evictions
+	(*Attach)(nil),                 // 7: lantern.cluster.Attach
+	(*Resumes)(nil),                // 8: lantern.cluster.Resumes
+	(*Resumption)(nil),             // 9: lantern.cluster.Resumption
+	(*Welcomes)(nil),               // 10: lantern.cluster.Welcomes
+	(*Welcome)(nil),                // 11: lantern.cluster.Welcome
+	(*RosterUpdate)(nil),           // 12: lantern.cluster.RosterUpdate
+	(*RosterItem)(nil),             // 13: lantern.cluster.RosterItem
+	(*Admission)(nil),              // 14: lantern.cluster.Admission
+	(*Detach)(nil),                 // 15: lantern.cluster.Detach
+	(*Keepalive)(nil),              // 16: lantern.cluster.Keepalive
+	(*Delivery)(nil),               // 17: lantern.cluster.Delivery
+	(*Command)(nil),                // 18: lantern.cluster.Command
+	(*RestoreLog)(nil),             // 19: lantern.cluster.RestoreLog
+	(*Invite_Mover)(nil),           // 20: lantern.cluster.Invite.Mover
+	(*signalpb.Request)(nil),       // 21: lantern.signal.Request
+	(*signalpb.Confirm)(nil),       // 22: lantern.signal.Confirm
+	(*signalpb.Report)(nil),        // 23: lantern.signal.Report
+	(*signalpb.LossyMessage)(nil),  // 24: lantern.signal.LossyMessage
+	(*signalpb.ServerMessage)(nil), // 25: lantern.signal.ServerMessage
+	(*signalpb.Event)(nil),         // 26: lantern.signal.Event
+	(*signalpb.Connections)(nil),   // 27: lantern.signal.Connections
+	(*logpb.Pass)(nil),             // 28: lantern.log.Pass
+	(*signalpb.Error)(nil),         // 29: lantern.signal.Error
+	(*adminpb.Assignment)(nil),     // 30: lantern.admin.Assignment
+	(*logpb.Worker)(nil),           // 31: lantern.log.Worker
+	(*HandoffRequest)(nil),         // 32: lantern.cluster.HandoffRequest
+	(*signalpb.Attached)(nil),      // 33: lantern.signal.Attached
+	(*signalpb.Route)(nil),         // 34: lantern.signal.Route
+	(*signalpb.Participant)(nil),   // 35: lantern.signal.Participant
+	(*signalpb.Grants)(nil),        // 36: lantern.signal.Grants
+	(*signalpb.Transport)(nil),     // 37: lantern.signal.Transport
+	(*signalpb.PreviousStay)(nil),  // 38: lantern.signal.PreviousStay
+	(*logpb.Credentials)(nil),      // 39: lantern.log.Credentials
+	(*signalpb.Track)(nil),         // 40: lantern.signal.Track
+	(*logpb.Claim)(nil),            // 41: lantern.log.Claim
+	(*signalpb.Change)(nil),        // 42: lantern.signal.Change
+	(*adminpb.RecorderReport)(nil), // 43: lantern.admin.RecorderReport
+	(*logpb.Saved)(nil),            // 44: lantern.log.Saved
+	(*logpb.Removal)(nil),          // 45: lantern.log.Removal
 }
 var file_clusterpb_worker_proto_depIdxs = []int32{
-	6,  // 0: lantern.cluster.ToWorker.attach:type_name -> lantern.cluster.Attach
-	14, // 1: lantern.cluster.ToWorker.detach:type_name -> lantern.cluster.Detach
-	19, // 2: lantern.cluster.ToWorker.request:type_name -> lantern.signal.Request
-	20, // 3: lantern.cluster.ToWorker.confirm:type_name -> lantern.signal.Confirm
-	21, // 4: lantern.cluster.ToWorker.report:type_name -> lantern.signal.Report
-	17, // 5: lantern.cluster.ToWorker.command:type_name -> lantern.cluster.Command
-	15, // 6: lantern.cluster.ToWorker.keepalive:type_name -> lantern.cluster.Keepalive
-	7,  // 7: lantern.cluster.ToWorker.resumes:type_name -> lantern.cluster.Resumes
-	22, // 8: lantern.cluster.ToWorker.lossy:type_name -> lantern.signal.LossyMessage
-	5,  // 9: lantern.cluster.ToWorker.evictions:type_name -> lantern.cluster.Evictions
-	4,  // 10: lantern.cluster.ToWorker.dtls:type_name -> lantern.cluster.Dtls
-	23, // 11: lantern.cluster.FromWorker.message:type_name -> lantern.signal.ServerMessage
-	16, // 12: lantern.cluster.FromWorker.delivery:type_name -> lantern.cluster.Delivery
-	14, // 13: lantern.cluster.FromWorker.detach:type_name -> lantern.cluster.Detach
-	24, // 14: lantern.cluster.FromWorker.outcome:type_name -> lantern.signal.Event
-	25, // 15: lantern.cluster.FromWorker.connections:type_name -> lantern.signal.Connections
-	3,  // 16: lantern.cluster.FromWorker.assignment:type_name -> lantern.cluster.SealedAssignment
-	26, // 17: lantern.cluster.FromWorker.arrived:type_name -> lantern.log.Movers
-	9,  // 18: lantern.cluster.FromWorker.welcomes:type_name -> lantern.cluster.Welcomes
-	11, // 19: lantern.cluster.FromWorker.roster:type_name -> lantern.cluster.RosterUpdate
-	27, // 20: lantern.cluster.FromWorker.pass:type_name -> lantern.log.Pass
-	5,  // 21: lantern.cluster.FromWorker.evictions:type_name -> lantern.cluster.Evictions
-	2,  // 22: lantern.cluster.FromWorker.inquiry:type_name -> lantern.cluster.Inquiry
-	26, // 23: lantern.cluster.Inquiry.movers:type_name -> lantern.log.Movers
-	28, // 24: lantern.cluster.SealedAssignment.assignment:type_name -> lantern.admin.Assignment
-	29, // 25: lantern.cluster.Evictions.of:type_name -> lantern.log.Worker
-	30, // 26: lantern.cluster.Evictions.requests:type_name -> lantern.cluster.HandoffRequest
-	13, // 27: lantern.cluster.Attach.admission:type_name -> lantern.cluster.Admission
-	13, // 28: lantern.cluster.Attach.expired:type_name -> lantern.cluster.Admission
-	8,  // 29: lantern.cluster.Resumes.items:type_name -> lantern.cluster.Resumption
-	31, // 30: lantern.cluster.Welcomes.common:type_name -> lantern.signal.Attached
-	10, // 31: lantern.cluster.Welcomes.items:type_name -> lantern.cluster.Welcome
-	32, // 32: lantern.cluster.Welcome.route:type_name -> lantern.signal.Route
-	12, // 33: lantern.cluster.RosterUpdate.items:type_name -> lantern.cluster.RosterItem
-	33, // 34: lantern.cluster.Admission.participant:type_name -> lantern.signal.Participant
-	34, // 35: lantern.cluster.Admission.grants:type_name -> lantern.signal.Grants
-	35, // 36: lantern.cluster.Admission.transport:type_name -> lantern.signal.Transport
-	36, // 37: lantern.cluster.Admission.previous:type_name -> lantern.signal.PreviousStay
-	27, // 38: lantern.cluster.Admission.pass:type_name -> lantern.log.Pass
-	37, // 39: lantern.cluster.Admission.limit:type_name -> lantern.log.Credentials
-	38, // 40: lantern.cluster.Admission.tracks:type_name -> lantern.signal.Track
-	39, // 41: lantern.cluster.Detach.successor:type_name -> lantern.log.Claim
-	40, // 42: lantern.cluster.Command.change:type_name -> lantern.signal.Change
-	41, // 43: lantern.cluster.Command.recorder_report:type_name -> lantern.admin.RecorderReport
-	18, // 44: lantern.cluster.Command.restore:type_name -> lantern.cluster.RestoreLog
-	26, // 45: lantern.cluster.Command.coming:type_name -> lantern.log.Movers
-	26, // 46: lantern.cluster.Command.arrived:type_name -> lantern.log.Movers
-	42, // 47: lantern.cluster.RestoreLog.saved:type_name -> lantern.log.Saved
-	43, // 48: lantern.cluster.RestoreLog.removals:type_name -> lantern.log.Removal
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	7,  // 0: lantern.cluster.ToWorker.attach:type_name -> lantern.cluster.Attach
+	15, // 1: lantern.cluster.ToWorker.detach:type_name -> lantern.cluster.Detach
+	21, // 2: lantern.cluster.ToWorker.request:type_name -> lantern.signal.Request
+	22, // 3: lantern.cluster.ToWorker.confirm:type_name -> lantern.signal.Confirm
+	23, // 4: lantern.cluster.ToWorker.report:type_name -> lantern.signal.Report
+	18, // 5: lantern.cluster.ToWorker.command:type_name -> lantern.cluster.Command
+	16, // 6: lantern.cluster.ToWorker.keepalive:type_name -> lantern.cluster.Keepalive
+	8,  // 7: lantern.cluster.ToWorker.resumes:type_name -> lantern.cluster.Resumes
+	24, // 8: lantern.cluster.ToWorker.lossy:type_name -> lantern.signal.LossyMessage
+	6,  // 9: lantern.cluster.ToWorker.evictions:type_name -> lantern.cluster.Evictions
+	5,  // 10: lantern.cluster.ToWorker.dtls:type_name -> lantern.cluster.Dtls
+	25, // 11: lantern.cluster.FromWorker.message:type_name -> lantern.signal.ServerMessage
+	17, // 12: lantern.cluster.FromWorker.delivery:type_name -> lantern.cluster.Delivery
+	15, // 13: lantern.cluster.FromWorker.detach:type_name -> lantern.cluster.Detach
+	26, // 14: lantern.cluster.FromWorker.outcome:type_name -> lantern.signal.Event
+	27, // 15: lantern.cluster.FromWorker.connections:type_name -> lantern.signal.Connections
+	4,  // 16: lantern.cluster.FromWorker.assignment:type_name -> lantern.cluster.SealedAssignment
+	3,  // 17: lantern.cluster.FromWorker.invited:type_name -> lantern.cluster.Invited
+	10, // 18: lantern.cluster.FromWorker.welcomes:type_name -> lantern.cluster.Welcomes
+	12, // 19: lantern.cluster.FromWorker.roster:type_name -> lantern.cluster.RosterUpdate
+	28, // 20: lantern.cluster.FromWorker.pass:type_name -> lantern.log.Pass
+	6,  // 21: lantern.cluster.FromWorker.evictions:type_name -> lantern.cluster.Evictions
+	2,  // 22: lantern.cluster.FromWorker.invite:type_name -> lantern.cluster.Invite
+	20, // 23: lantern.cluster.Invite.people:type_name -> lantern.cluster.Invite.Mover
+	29, // 24: lantern.cluster.Invited.refusal:type_name -> lantern.signal.Error
+	30, // 25: lantern.cluster.SealedAssignment.assignment:type_name -> lantern.admin.Assignment
+	31, // 26: lantern.cluster.Evictions.of:type_name -> lantern.log.Worker
+	32, // 27: lantern.cluster.Evictions.requests:type_name -> lantern.cluster.HandoffRequest
+	14, // 28: lantern.cluster.Attach.admission:type_name -> lantern.cluster.Admission
+	14, // 29: lantern.cluster.Attach.expired:type_name -> lantern.cluster.Admission
+	9,  // 30: lantern.cluster.Resumes.items:type_name -> lantern.cluster.Resumption
+	33, // 31: lantern.cluster.Welcomes.common:type_name -> lantern.signal.Attached
+	11, // 32: lantern.cluster.Welcomes.items:type_name -> lantern.cluster.Welcome
+	34, // 33: lantern.cluster.Welcome.route:type_name -> lantern.signal.Route
+	13, // 34: lantern.cluster.RosterUpdate.items:type_name -> lantern.cluster.RosterItem
+	35, // 35: lantern.cluster.Admission.participant:type_name -> lantern.signal.Participant
+	36, // 36: lantern.cluster.Admission.grants:type_name -> lantern.signal.Grants
+	37, // 37: lantern.cluster.Admission.transport:type_name -> lantern.signal.Transport
+	38, // 38: lantern.cluster.Admission.previous:type_name -> lantern.signal.PreviousStay
+	28, // 39: lantern.cluster.Admission.pass:type_name -> lantern.log.Pass
+	39, // 40: lantern.cluster.Admission.limit:type_name -> lantern.log.Credentials
+	40, // 41: lantern.cluster.Admission.tracks:type_name -> lantern.signal.Track
+	41, // 42: lantern.cluster.Detach.successor:type_name -> lantern.log.Claim
+	42, // 43: lantern.cluster.Command.change:type_name -> lantern.signal.Change
+	43, // 44: lantern.cluster.Command.recorder_report:type_name -> lantern.admin.RecorderReport
+	19, // 45: lantern.cluster.Command.restore:type_name -> lantern.cluster.RestoreLog
+	2,  // 46: lantern.cluster.Command.invite:type_name -> lantern.cluster.Invite
+	3,  // 47: lantern.cluster.Command.invited:type_name -> lantern.cluster.Invited
+	44, // 48: lantern.cluster.RestoreLog.saved:type_name -> lantern.log.Saved
+	45, // 49: lantern.cluster.RestoreLog.removals:type_name -> lantern.log.Removal
+	36, // 50: lantern.cluster.Invite.Mover.grants:type_name -> lantern.signal.Grants
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_worker_proto_init() }
@@ -2509,25 +2671,25 @@ func file_clusterpb_worker_proto_init() {
 		(*FromWorker_Outcome)(nil),
 		(*FromWorker_Connections)(nil),
 		(*FromWorker_Assignment)(nil),
-		(*FromWorker_Arrived)(nil),
+		(*FromWorker_Invited)(nil),
 		(*FromWorker_Welcomes)(nil),
 		(*FromWorker_Roster)(nil),
 	}
-	file_clusterpb_worker_proto_msgTypes[4].OneofWrappers = []any{
+	file_clusterpb_worker_proto_msgTypes[5].OneofWrappers = []any{
 		(*Dtls_Datagram)(nil),
 		(*Dtls_Keys)(nil),
 		(*Dtls_Handover)(nil),
 		(*Dtls_Recall)(nil),
 		(*Dtls_Restart)(nil),
 	}
-	file_clusterpb_worker_proto_msgTypes[17].OneofWrappers = []any{}
+	file_clusterpb_worker_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_worker_proto_rawDesc), len(file_clusterpb_worker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,6 +25,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Invitation_Fate int32
+
+const (
+	Invitation_FATE_OPEN Invitation_Fate = 0
+	// It has begun the identity's last stay here.
+	Invitation_FATE_USED Invitation_Fate = 1
+	// The identity has joined in another way, or has been moved on.
+	Invitation_FATE_OVERTAKEN Invitation_Fate = 2
+	// The meeting has ended, the room was deleted, or the identity was removed.
+	Invitation_FATE_REVOKED Invitation_Fate = 3
+)
+
+// Enum value maps for Invitation_Fate.
+var (
+	Invitation_Fate_name = map[int32]string{
+		0: "FATE_OPEN",
+		1: "FATE_USED",
+		2: "FATE_OVERTAKEN",
+		3: "FATE_REVOKED",
+	}
+	Invitation_Fate_value = map[string]int32{
+		"FATE_OPEN":      0,
+		"FATE_USED":      1,
+		"FATE_OVERTAKEN": 2,
+		"FATE_REVOKED":   3,
+	}
+)
+
+func (x Invitation_Fate) Enum() *Invitation_Fate {
+	p := new(Invitation_Fate)
+	*p = x
+	return p
+}
+
+func (x Invitation_Fate) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Invitation_Fate) Descriptor() protoreflect.EnumDescriptor {
+	return file_logpb_entry_proto_enumTypes[0].Descriptor()
+}
+
+func (Invitation_Fate) Type() protoreflect.EnumType {
+	return &file_logpb_entry_proto_enumTypes[0]
+}
+
+func (x Invitation_Fate) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Invitation_Fate.Descriptor instead.
+func (Invitation_Fate) EnumDescriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{4, 0}
+}
+
 // Entry is a decided fact: the owner checks a change before it writes one.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -61,15 +116,15 @@ type Entry struct {
 	//	*Entry_LapsedThroughUs
 	//	*Entry_EmptyS
 	//	*Entry_Restored
+	//	*Entry_Invited
 	//	*Entry_ExpectsMovers
-	//	*Entry_Arrived
 	Detail isEntry_Detail `protobuf_oneof:"detail"`
 	// With a left event, that of the stay. With an ended event, those of all stays, worst first. No decision depends on them.
 	Summaries []*signalpb.Summary `protobuf:"bytes,411,rep,name=summaries,proto3" json:"summaries,omitempty"`
 	// With the join of somebody who was moved here: what holds for her, in place of the room's own record. From version 5.
 	Brought *Former `protobuf:"bytes,181,opt,name=brought,proto3" json:"brought,omitempty"`
-	// With such a join that starts a meeting: as in her Pass.
-	MovedUs int64 `protobuf:"varint,233,opt,name=moved_us,json=movedUs,proto3" json:"moved_us,omitempty"`
+	// With a join: as in Former.
+	RejoinedAs *signalpb.Participant `protobuf:"bytes,702,opt,name=rejoined_as,json=rejoinedAs,proto3" json:"rejoined_as,omitempty"`
 	// With a message that has a webhook: its sender's id, identity and name, which the admin API lacks. From version 5.
 	Sender *signalpb.Participant `protobuf:"bytes,182,opt,name=sender,proto3" json:"sender,omitempty"`
 	// With a room's first entry: as in Assign. A copy of a join that was asked for before may have been refused.
@@ -382,6 +437,15 @@ func (x *Entry) GetRestored() *Removals {
 	return nil
 }
 
+func (x *Entry) GetInvited() *Invitations {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_Invited); ok {
+			return x.Invited
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetExpectsMovers() bool {
 	if x != nil {
 		if x, ok := x.Detail.(*Entry_ExpectsMovers); ok {
@@ -389,15 +453,6 @@ func (x *Entry) GetExpectsMovers() bool {
 		}
 	}
 	return false
-}
-
-func (x *Entry) GetArrived() *Movers {
-	if x != nil {
-		if x, ok := x.Detail.(*Entry_Arrived); ok {
-			return x.Arrived
-		}
-	}
-	return nil
 }
 
 func (x *Entry) GetSummaries() []*signalpb.Summary {
@@ -414,11 +469,11 @@ func (x *Entry) GetBrought() *Former {
 	return nil
 }
 
-func (x *Entry) GetMovedUs() int64 {
+func (x *Entry) GetRejoinedAs() *signalpb.Participant {
 	if x != nil {
-		return x.MovedUs
+		return x.RejoinedAs
 	}
-	return 0
+	return nil
 }
 
 func (x *Entry) GetSender() *signalpb.Participant {
@@ -651,14 +706,14 @@ type Entry_Restored struct {
 	Restored *Removals `protobuf:"bytes,700,opt,name=restored,proto3,oneof"`
 }
 
-type Entry_ExpectsMovers struct {
-	// Another room has moved people here, who must find this log however late they come. From version 5.
-	ExpectsMovers bool `protobuf:"varint,234,opt,name=expects_movers,json=expectsMovers,proto3,oneof"`
+type Entry_Invited struct {
+	// Another room is about to move these people here. From version 6.
+	Invited *Invitations `protobuf:"bytes,701,opt,name=invited,proto3,oneof"`
 }
 
-type Entry_Arrived struct {
-	// These have got into the rooms that they were moved to. From version 5.
-	Arrived *Movers `protobuf:"bytes,235,opt,name=arrived,proto3,oneof"`
+type Entry_ExpectsMovers struct {
+	// Another room has moved people here, who must find this log however late they come. Only in version 5.
+	ExpectsMovers bool `protobuf:"varint,234,opt,name=expects_movers,json=expectsMovers,proto3,oneof"`
 }
 
 func (*Entry_Opened) isEntry_Detail() {}
@@ -713,9 +768,9 @@ func (*Entry_EmptyS) isEntry_Detail() {}
 
 func (*Entry_Restored) isEntry_Detail() {}
 
-func (*Entry_ExpectsMovers) isEntry_Detail() {}
+func (*Entry_Invited) isEntry_Detail() {}
 
-func (*Entry_Arrived) isEntry_Detail() {}
+func (*Entry_ExpectsMovers) isEntry_Detail() {}
 
 // Moving marks some participants, whose departures are then owed.
 type Moving struct {
@@ -799,7 +854,9 @@ type Pass struct {
 	From      string `protobuf:"bytes,8,opt,name=from,proto3" json:"from,omitempty"`
 	ExpiresUs int64  `protobuf:"varint,9,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
 	// When she was moved, by wall time, as far as the room knows that.
-	MovedUs       int64 `protobuf:"varint,230,opt,name=moved_us,json=movedUs,proto3" json:"moved_us,omitempty"`
+	MovedUs int64 `protobuf:"varint,230,opt,name=moved_us,json=movedUs,proto3" json:"moved_us,omitempty"`
+	// The other room has logged an Invitation, without which it refuses her. From version 6.
+	Invited       bool `protobuf:"varint,700,opt,name=invited,proto3" json:"invited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -904,14 +961,19 @@ func (x *Pass) GetMovedUs() int64 {
 	return 0
 }
 
+func (x *Pass) GetInvited() bool {
+	if x != nil {
+		return x.Invited
+	}
+	return false
+}
+
 // KeptPass waits for its holder until a time on the room's clock.
 type KeptPass struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	SecretHash []byte                 `protobuf:"bytes,1,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
-	Pass       *Pass                  `protobuf:"bytes,2,opt,name=pass,proto3" json:"pass,omitempty"`
-	UntilUs    int64                  `protobuf:"varint,3,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
-	// The other room has had her, so her seat here is free.
-	Arrived       bool `protobuf:"varint,4,opt,name=arrived,proto3" json:"arrived,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SecretHash    []byte                 `protobuf:"bytes,1,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
+	Pass          *Pass                  `protobuf:"bytes,2,opt,name=pass,proto3" json:"pass,omitempty"`
+	UntilUs       int64                  `protobuf:"varint,3,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -967,35 +1029,39 @@ func (x *KeptPass) GetUntilUs() int64 {
 	return 0
 }
 
-func (x *KeptPass) GetArrived() bool {
-	if x != nil {
-		return x.Arrived
-	}
-	return false
-}
-
-// Movers are people who have been moved from one room to another.
-type Movers struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	People        []*Movers_Mover        `protobuf:"bytes,1,rep,name=people,proto3" json:"people,omitempty"`
+// Invitation is a room's consent to somebody's move into it. An identity has one at most.
+type Invitation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The start of the identity's hash.
+	Identity uint64 `protobuf:"fixed64,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	// The start of a hash of the room and the meeting that she comes from, and her id there.
+	Source      uint64 `protobuf:"fixed64,2,opt,name=source,proto3" json:"source,omitempty"`
+	Participant uint32 `protobuf:"varint,3,opt,name=participant,proto3" json:"participant,omitempty"`
+	// When that room asked, on its clock. It is compared only with other questions of the same source.
+	AskedUs int64 `protobuf:"varint,4,opt,name=asked_us,json=askedUs,proto3" json:"asked_us,omitempty"`
+	// On this room's clock. Unset in an Entry.
+	InvitedUs int64 `protobuf:"varint,5,opt,name=invited_us,json=invitedUs,proto3" json:"invited_us,omitempty"`
+	// It holds a seat for her.
+	Seat          bool            `protobuf:"varint,6,opt,name=seat,proto3" json:"seat,omitempty"`
+	Fate          Invitation_Fate `protobuf:"varint,7,opt,name=fate,proto3,enum=lantern.log.Invitation_Fate" json:"fate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Movers) Reset() {
-	*x = Movers{}
+func (x *Invitation) Reset() {
+	*x = Invitation{}
 	mi := &file_logpb_entry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Movers) String() string {
+func (x *Invitation) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Movers) ProtoMessage() {}
+func (*Invitation) ProtoMessage() {}
 
-func (x *Movers) ProtoReflect() protoreflect.Message {
+func (x *Invitation) ProtoReflect() protoreflect.Message {
 	mi := &file_logpb_entry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1007,14 +1073,100 @@ func (x *Movers) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Movers.ProtoReflect.Descriptor instead.
-func (*Movers) Descriptor() ([]byte, []int) {
+// Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
+func (*Invitation) Descriptor() ([]byte, []int) {
 	return file_logpb_entry_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Movers) GetPeople() []*Movers_Mover {
+func (x *Invitation) GetIdentity() uint64 {
 	if x != nil {
-		return x.People
+		return x.Identity
+	}
+	return 0
+}
+
+func (x *Invitation) GetSource() uint64 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *Invitation) GetParticipant() uint32 {
+	if x != nil {
+		return x.Participant
+	}
+	return 0
+}
+
+func (x *Invitation) GetAskedUs() int64 {
+	if x != nil {
+		return x.AskedUs
+	}
+	return 0
+}
+
+func (x *Invitation) GetInvitedUs() int64 {
+	if x != nil {
+		return x.InvitedUs
+	}
+	return 0
+}
+
+func (x *Invitation) GetSeat() bool {
+	if x != nil {
+		return x.Seat
+	}
+	return false
+}
+
+func (x *Invitation) GetFate() Invitation_Fate {
+	if x != nil {
+		return x.Fate
+	}
+	return Invitation_FATE_OPEN
+}
+
+type Invitations struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Invitations   []*Invitation          `protobuf:"bytes,1,rep,name=invitations,proto3" json:"invitations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Invitations) Reset() {
+	*x = Invitations{}
+	mi := &file_logpb_entry_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Invitations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Invitations) ProtoMessage() {}
+
+func (x *Invitations) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Invitations.ProtoReflect.Descriptor instead.
+func (*Invitations) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Invitations) GetInvitations() []*Invitation {
+	if x != nil {
+		return x.Invitations
 	}
 	return nil
 }
@@ -1029,7 +1181,7 @@ type Tallies struct {
 
 func (x *Tallies) Reset() {
 	*x = Tallies{}
-	mi := &file_logpb_entry_proto_msgTypes[5]
+	mi := &file_logpb_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1193,7 @@ func (x *Tallies) String() string {
 func (*Tallies) ProtoMessage() {}
 
 func (x *Tallies) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[5]
+	mi := &file_logpb_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1206,7 @@ func (x *Tallies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tallies.ProtoReflect.Descriptor instead.
 func (*Tallies) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{5}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Tallies) GetTallies() []*Tally {
@@ -1097,7 +1249,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_logpb_entry_proto_msgTypes[6]
+	mi := &file_logpb_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1261,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[6]
+	mi := &file_logpb_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1274,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{6}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Tally) GetParticipant() uint32 {
@@ -1283,7 +1435,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_logpb_entry_proto_msgTypes[7]
+	mi := &file_logpb_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1447,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[7]
+	mi := &file_logpb_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1460,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{7}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Usage) GetUplink() uint64 {
@@ -1376,7 +1528,7 @@ type Scene struct {
 
 func (x *Scene) Reset() {
 	*x = Scene{}
-	mi := &file_logpb_entry_proto_msgTypes[8]
+	mi := &file_logpb_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1540,7 @@ func (x *Scene) String() string {
 func (*Scene) ProtoMessage() {}
 
 func (x *Scene) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[8]
+	mi := &file_logpb_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1553,7 @@ func (x *Scene) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scene.ProtoReflect.Descriptor instead.
 func (*Scene) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{8}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Scene) GetRoster() *signalpb.Roster {
@@ -1456,7 +1608,7 @@ type Recording struct {
 
 func (x *Recording) Reset() {
 	*x = Recording{}
-	mi := &file_logpb_entry_proto_msgTypes[9]
+	mi := &file_logpb_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1620,7 @@ func (x *Recording) String() string {
 func (*Recording) ProtoMessage() {}
 
 func (x *Recording) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[9]
+	mi := &file_logpb_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1633,7 @@ func (x *Recording) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recording.ProtoReflect.Descriptor instead.
 func (*Recording) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{9}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Recording) GetShown() *adminpb.Recording {
@@ -1554,7 +1706,7 @@ type Saved struct {
 
 func (x *Saved) Reset() {
 	*x = Saved{}
-	mi := &file_logpb_entry_proto_msgTypes[10]
+	mi := &file_logpb_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1718,7 @@ func (x *Saved) String() string {
 func (*Saved) ProtoMessage() {}
 
 func (x *Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[10]
+	mi := &file_logpb_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1731,7 @@ func (x *Saved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Saved.ProtoReflect.Descriptor instead.
 func (*Saved) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{10}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Saved) GetMetadata() string {
@@ -1621,10 +1773,6 @@ type Timeline struct {
 	Ended *Moment `protobuf:"bytes,3,opt,name=ended,proto3" json:"ended,omitempty"`
 	// Somebody set a policy, metadata or saved settings, or made the meeting temporary.
 	Configured *Moment `protobuf:"bytes,4,opt,name=configured,proto3" json:"configured,omitempty"`
-	// When a meeting was last ended or left for good, or the room deleted, on the room's clock.
-	ClosedUs int64 `protobuf:"varint,230,opt,name=closed_us,json=closedUs,proto3" json:"closed_us,omitempty"`
-	// As in the Entry of the meeting's first join.
-	MovedUs int64 `protobuf:"varint,231,opt,name=moved_us,json=movedUs,proto3" json:"moved_us,omitempty"`
 	// When the timeline began, on the room's clock. It knows of no meeting before that.
 	SinceUs       int64 `protobuf:"varint,232,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1633,7 +1781,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1793,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1806,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Timeline) GetStarted() *Moment {
@@ -1689,20 +1837,6 @@ func (x *Timeline) GetConfigured() *Moment {
 	return nil
 }
 
-func (x *Timeline) GetClosedUs() int64 {
-	if x != nil {
-		return x.ClosedUs
-	}
-	return 0
-}
-
-func (x *Timeline) GetMovedUs() int64 {
-	if x != nil {
-		return x.MovedUs
-	}
-	return 0
-}
-
 func (x *Timeline) GetSinceUs() int64 {
 	if x != nil {
 		return x.SinceUs
@@ -1722,7 +1856,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1868,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1881,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Moment) GetPosition() uint64 {
@@ -1776,7 +1910,7 @@ type Saving struct {
 
 func (x *Saving) Reset() {
 	*x = Saving{}
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1922,7 @@ func (x *Saving) String() string {
 func (*Saving) ProtoMessage() {}
 
 func (x *Saving) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1935,7 @@ func (x *Saving) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Saving.ProtoReflect.Descriptor instead.
 func (*Saving) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Saving) GetSaved() *Saved {
@@ -1835,7 +1969,7 @@ type Stay struct {
 
 func (x *Stay) Reset() {
 	*x = Stay{}
-	mi := &file_logpb_entry_proto_msgTypes[14]
+	mi := &file_logpb_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1981,7 @@ func (x *Stay) String() string {
 func (*Stay) ProtoMessage() {}
 
 func (x *Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[14]
+	mi := &file_logpb_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +1994,7 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stay.ProtoReflect.Descriptor instead.
 func (*Stay) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{14}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Stay) GetParticipant() uint32 {
@@ -1935,7 +2069,7 @@ type Arrivals struct {
 
 func (x *Arrivals) Reset() {
 	*x = Arrivals{}
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2081,7 @@ func (x *Arrivals) String() string {
 func (*Arrivals) ProtoMessage() {}
 
 func (x *Arrivals) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2094,7 @@ func (x *Arrivals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrivals.ProtoReflect.Descriptor instead.
 func (*Arrivals) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Arrivals) GetHorizonUs() int64 {
@@ -2025,7 +2159,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2171,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2184,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Presence) GetMediaOnly() []uint32 {
@@ -2085,7 +2219,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2231,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2244,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Absence) GetParticipant() uint32 {
@@ -2147,7 +2281,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2293,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2306,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Settings) GetVersion() uint32 {
@@ -2251,15 +2385,15 @@ type Credentials struct {
 	EditableAttributes bool `protobuf:"varint,180,opt,name=editable_attributes,json=editableAttributes,proto3" json:"editable_attributes,omitempty"`
 	// For a hidden participant: the identity has been admitted to the meeting, or has been in it visibly.
 	Admitted bool `protobuf:"varint,230,opt,name=admitted,proto3" json:"admitted,omitempty"`
-	// By wall time: when the app asked for the stay, or the move that led to it. It never falls for one identity. From version 5.
-	WantedUs      int64 `protobuf:"varint,236,opt,name=wanted_us,json=wantedUs,proto3" json:"wanted_us,omitempty"`
+	// The id of the pass that began this stay, or the first of the stays that it continues, or 0.
+	Pass          uint64 `protobuf:"fixed64,700,opt,name=pass,proto3" json:"pass,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2405,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2418,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Credentials) GetSecretHash() []byte {
@@ -2385,9 +2519,9 @@ func (x *Credentials) GetAdmitted() bool {
 	return false
 }
 
-func (x *Credentials) GetWantedUs() int64 {
+func (x *Credentials) GetPass() uint64 {
 	if x != nil {
-		return x.WantedUs
+		return x.Pass
 	}
 	return 0
 }
@@ -2412,7 +2546,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2558,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2571,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Override) GetSigned() *signalpb.Grants {
@@ -2505,7 +2639,7 @@ type Superseded struct {
 
 func (x *Superseded) Reset() {
 	*x = Superseded{}
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2651,7 @@ func (x *Superseded) String() string {
 func (*Superseded) ProtoMessage() {}
 
 func (x *Superseded) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2664,7 @@ func (x *Superseded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Superseded.ProtoReflect.Descriptor instead.
 func (*Superseded) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Superseded) GetDenials() *signalpb.GrantsChange {
@@ -2570,14 +2704,16 @@ type Ruling struct {
 	// One has, and value is that of the newest token, which holds against older ones.
 	Superseded bool `protobuf:"varint,3,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	// The key was deleted, and its holder has set it since. So this imposes nothing, and only outranks older rulings. From version 5.
-	Reclaimed     bool `protobuf:"varint,230,opt,name=reclaimed,proto3" json:"reclaimed,omitempty"`
+	Reclaimed bool `protobuf:"varint,230,opt,name=reclaimed,proto3" json:"reclaimed,omitempty"`
+	// It came with a pass, and is not this room's own.
+	Brought       bool `protobuf:"varint,700,opt,name=brought,proto3" json:"brought,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2725,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2738,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Ruling) GetValue() string {
@@ -2633,6 +2769,13 @@ func (x *Ruling) GetReclaimed() bool {
 	return false
 }
 
+func (x *Ruling) GetBrought() bool {
+	if x != nil {
+		return x.Brought
+	}
+	return false
+}
+
 // Guest is somebody in the waiting room, with the token's times as in Credentials.
 type Guest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2649,7 +2792,7 @@ type Guest struct {
 
 func (x *Guest) Reset() {
 	*x = Guest{}
-	mi := &file_logpb_entry_proto_msgTypes[23]
+	mi := &file_logpb_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2661,7 +2804,7 @@ func (x *Guest) String() string {
 func (*Guest) ProtoMessage() {}
 
 func (x *Guest) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[23]
+	mi := &file_logpb_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2674,7 +2817,7 @@ func (x *Guest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guest.ProtoReflect.Descriptor instead.
 func (*Guest) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{23}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Guest) GetGuest() *signalpb.Guest {
@@ -2719,16 +2862,14 @@ type Exit struct {
 	// 0 for a guest, and once the meeting has ended.
 	Participant uint32 `protobuf:"varint,2,opt,name=participant,proto3" json:"participant,omitempty"`
 	// For a guest, in microseconds since 1970. It is 0 once her time to come back has lapsed.
-	TimeUs int64 `protobuf:"varint,3,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
-	// For a stay: as in its Credentials.
-	WantedUs      int64 `protobuf:"varint,4,opt,name=wanted_us,json=wantedUs,proto3" json:"wanted_us,omitempty"`
+	TimeUs        int64 `protobuf:"varint,3,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Exit) Reset() {
 	*x = Exit{}
-	mi := &file_logpb_entry_proto_msgTypes[24]
+	mi := &file_logpb_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2881,7 @@ func (x *Exit) String() string {
 func (*Exit) ProtoMessage() {}
 
 func (x *Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[24]
+	mi := &file_logpb_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2894,7 @@ func (x *Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exit.ProtoReflect.Descriptor instead.
 func (*Exit) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{24}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Exit) GetIdentity() string {
@@ -2777,13 +2918,6 @@ func (x *Exit) GetTimeUs() int64 {
 	return 0
 }
 
-func (x *Exit) GetWantedUs() int64 {
-	if x != nil {
-		return x.WantedUs
-	}
-	return 0
-}
-
 // Keys are a transport's SRTP master keys. They start its slots afresh.
 type Keys struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -2798,7 +2932,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_logpb_entry_proto_msgTypes[25]
+	mi := &file_logpb_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +2944,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[25]
+	mi := &file_logpb_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,7 +2957,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{25}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Keys) GetParticipant() uint32 {
@@ -2857,7 +2991,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_logpb_entry_proto_msgTypes[26]
+	mi := &file_logpb_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +3003,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[26]
+	mi := &file_logpb_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +3016,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{26}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Checkpoint) GetProgress() []*Progress {
@@ -2914,7 +3048,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_logpb_entry_proto_msgTypes[27]
+	mi := &file_logpb_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2926,7 +3060,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[27]
+	mi := &file_logpb_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2939,7 +3073,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{27}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Progress) GetParticipant() uint32 {
@@ -3029,7 +3163,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_logpb_entry_proto_msgTypes[28]
+	mi := &file_logpb_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3041,7 +3175,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[28]
+	mi := &file_logpb_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3054,7 +3188,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{28}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Slot) GetNumber() uint32 {
@@ -3175,7 +3309,7 @@ type Mapping struct {
 
 func (x *Mapping) Reset() {
 	*x = Mapping{}
-	mi := &file_logpb_entry_proto_msgTypes[29]
+	mi := &file_logpb_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3187,7 +3321,7 @@ func (x *Mapping) String() string {
 func (*Mapping) ProtoMessage() {}
 
 func (x *Mapping) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[29]
+	mi := &file_logpb_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3200,7 +3334,7 @@ func (x *Mapping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mapping.ProtoReflect.Descriptor instead.
 func (*Mapping) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{29}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Mapping) GetTrack() uint32 {
@@ -3273,7 +3407,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_logpb_entry_proto_msgTypes[30]
+	mi := &file_logpb_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3285,7 +3419,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[30]
+	mi := &file_logpb_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3298,7 +3432,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{30}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Block) GetFloor() uint64 {
@@ -3361,7 +3495,7 @@ type Inbound struct {
 
 func (x *Inbound) Reset() {
 	*x = Inbound{}
-	mi := &file_logpb_entry_proto_msgTypes[31]
+	mi := &file_logpb_entry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3373,7 +3507,7 @@ func (x *Inbound) String() string {
 func (*Inbound) ProtoMessage() {}
 
 func (x *Inbound) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[31]
+	mi := &file_logpb_entry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3386,7 +3520,7 @@ func (x *Inbound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inbound.ProtoReflect.Descriptor instead.
 func (*Inbound) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{31}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Inbound) GetSsrc() uint32 {
@@ -3510,15 +3644,17 @@ func (x *Inbound) GetClockOffsetUs() int64 {
 
 // State is a room's snapshot.
 type State struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Epoch    uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Settings *Settings              `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
-	LastId   uint32                 `protobuf:"varint,4,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
-	Metadata string                 `protobuf:"bytes,5,opt,name=metadata,proto3" json:"metadata,omitempty"`
-	Members  []*Member              `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
-	Tracks   []*signalpb.Track      `protobuf:"bytes,7,rep,name=tracks,proto3" json:"tracks,omitempty"`
-	Ended    bool                   `protobuf:"varint,8,opt,name=ended,proto3" json:"ended,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sorted by identity. From version 6.
+	Invitations []*Invitation     `protobuf:"bytes,700,rep,name=invitations,proto3" json:"invitations,omitempty"`
+	Position    uint64            `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Epoch       uint64            `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Settings    *Settings         `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	LastId      uint32            `protobuf:"varint,4,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
+	Metadata    string            `protobuf:"bytes,5,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Members     []*Member         `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
+	Tracks      []*signalpb.Track `protobuf:"bytes,7,rep,name=tracks,proto3" json:"tracks,omitempty"`
+	Ended       bool              `protobuf:"varint,8,opt,name=ended,proto3" json:"ended,omitempty"`
 	// The newest admin commands without a digest, then those with one, each oldest first.
 	Commands []*Command `protobuf:"bytes,9,rep,name=commands,proto3" json:"commands,omitempty"`
 	Notified uint64     `protobuf:"varint,10,opt,name=notified,proto3" json:"notified,omitempty"`
@@ -3603,7 +3739,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_logpb_entry_proto_msgTypes[32]
+	mi := &file_logpb_entry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3615,7 +3751,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[32]
+	mi := &file_logpb_entry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3628,7 +3764,14 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{32}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *State) GetInvitations() []*Invitation {
+	if x != nil {
+		return x.Invitations
+	}
+	return nil
 }
 
 func (x *State) GetPosition() uint64 {
@@ -3985,7 +4128,7 @@ type Tenure struct {
 
 func (x *Tenure) Reset() {
 	*x = Tenure{}
-	mi := &file_logpb_entry_proto_msgTypes[33]
+	mi := &file_logpb_entry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3997,7 +4140,7 @@ func (x *Tenure) String() string {
 func (*Tenure) ProtoMessage() {}
 
 func (x *Tenure) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[33]
+	mi := &file_logpb_entry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4010,7 +4153,7 @@ func (x *Tenure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
 func (*Tenure) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{33}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Tenure) GetEpoch() uint64 {
@@ -4044,7 +4187,7 @@ type Predecessor struct {
 
 func (x *Predecessor) Reset() {
 	*x = Predecessor{}
-	mi := &file_logpb_entry_proto_msgTypes[34]
+	mi := &file_logpb_entry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4056,7 +4199,7 @@ func (x *Predecessor) String() string {
 func (*Predecessor) ProtoMessage() {}
 
 func (x *Predecessor) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[34]
+	mi := &file_logpb_entry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4069,7 +4212,7 @@ func (x *Predecessor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Predecessor.ProtoReflect.Descriptor instead.
 func (*Predecessor) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{34}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Predecessor) GetWorker() *Worker {
@@ -4118,7 +4261,7 @@ type Break struct {
 
 func (x *Break) Reset() {
 	*x = Break{}
-	mi := &file_logpb_entry_proto_msgTypes[35]
+	mi := &file_logpb_entry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4130,7 +4273,7 @@ func (x *Break) String() string {
 func (*Break) ProtoMessage() {}
 
 func (x *Break) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[35]
+	mi := &file_logpb_entry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4143,7 +4286,7 @@ func (x *Break) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Break.ProtoReflect.Descriptor instead.
 func (*Break) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{35}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Break) GetEpoch() uint64 {
@@ -4195,8 +4338,12 @@ type Former struct {
 	Outsider bool `protobuf:"varint,230,opt,name=outsider,proto3" json:"outsider,omitempty"`
 	// Those of its token, while it is among the last to leave and has no override. From version 5.
 	Grants *signalpb.Grants `protobuf:"bytes,231,opt,name=grants,proto3" json:"grants,omitempty"`
-	// As in Credentials, while it is among the last to leave, if it was hidden and so has no Exit. From version 5.
-	WantedUs      int64              `protobuf:"varint,232,opt,name=wanted_us,json=wantedUs,proto3" json:"wanted_us,omitempty"`
+	// As in Credentials.
+	Pass uint64 `protobuf:"fixed64,700,opt,name=pass,proto3" json:"pass,omitempty"`
+	// The name and the attributes of the newest token, if that has continued a stay which a pass began.
+	RejoinedAs *signalpb.Participant `protobuf:"bytes,701,opt,name=rejoined_as,json=rejoinedAs,proto3" json:"rejoined_as,omitempty"`
+	// It was moved to another room, and so has taken along all that it had brought. From version 6.
+	MovedOn       bool               `protobuf:"varint,702,opt,name=moved_on,json=movedOn,proto3" json:"moved_on,omitempty"`
 	Rulings       map[string]*Ruling `protobuf:"bytes,70,rep,name=rulings,proto3" json:"rulings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4204,7 +4351,7 @@ type Former struct {
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_logpb_entry_proto_msgTypes[36]
+	mi := &file_logpb_entry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4216,7 +4363,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[36]
+	mi := &file_logpb_entry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4229,7 +4376,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{36}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Former) GetIdentity() string {
@@ -4365,11 +4512,25 @@ func (x *Former) GetGrants() *signalpb.Grants {
 	return nil
 }
 
-func (x *Former) GetWantedUs() int64 {
+func (x *Former) GetPass() uint64 {
 	if x != nil {
-		return x.WantedUs
+		return x.Pass
 	}
 	return 0
+}
+
+func (x *Former) GetRejoinedAs() *signalpb.Participant {
+	if x != nil {
+		return x.RejoinedAs
+	}
+	return nil
+}
+
+func (x *Former) GetMovedOn() bool {
+	if x != nil {
+		return x.MovedOn
+	}
+	return false
 }
 
 func (x *Former) GetRulings() map[string]*Ruling {
@@ -4399,7 +4560,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_logpb_entry_proto_msgTypes[37]
+	mi := &file_logpb_entry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4411,7 +4572,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[37]
+	mi := &file_logpb_entry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4424,7 +4585,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{37}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Removal) GetIdentity() string {
@@ -4478,7 +4639,7 @@ type Removals struct {
 
 func (x *Removals) Reset() {
 	*x = Removals{}
-	mi := &file_logpb_entry_proto_msgTypes[38]
+	mi := &file_logpb_entry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4490,7 +4651,7 @@ func (x *Removals) String() string {
 func (*Removals) ProtoMessage() {}
 
 func (x *Removals) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[38]
+	mi := &file_logpb_entry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4503,7 +4664,7 @@ func (x *Removals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removals.ProtoReflect.Descriptor instead.
 func (*Removals) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{38}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Removals) GetRemovals() []*Removal {
@@ -4529,7 +4690,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_logpb_entry_proto_msgTypes[39]
+	mi := &file_logpb_entry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4541,7 +4702,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[39]
+	mi := &file_logpb_entry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4554,7 +4715,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{39}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Command) GetId() uint64 {
@@ -4594,9 +4755,11 @@ func (x *Command) GetUntilUs() int64 {
 
 // Member is all that the room holds for one participant.
 type Member struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Participant *signalpb.Participant  `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
-	Credentials *Credentials           `protobuf:"bytes,2,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Former.
+	RejoinedAs  *signalpb.Participant `protobuf:"bytes,700,opt,name=rejoined_as,json=rejoinedAs,proto3" json:"rejoined_as,omitempty"`
+	Participant *signalpb.Participant `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	Credentials *Credentials          `protobuf:"bytes,2,opt,name=credentials,proto3" json:"credentials,omitempty"`
 	// The last request that the log decided.
 	Counter uint64 `protobuf:"varint,3,opt,name=counter,proto3" json:"counter,omitempty"`
 	// The counter of the request that set the transport, or 0.
@@ -4652,7 +4815,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_logpb_entry_proto_msgTypes[40]
+	mi := &file_logpb_entry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4664,7 +4827,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[40]
+	mi := &file_logpb_entry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4677,7 +4840,14 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{40}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *Member) GetRejoinedAs() *signalpb.Participant {
+	if x != nil {
+		return x.RejoinedAs
+	}
+	return nil
 }
 
 func (x *Member) GetParticipant() *signalpb.Participant {
@@ -4883,64 +5053,11 @@ func (x *Member) GetRulings() map[string]*Ruling {
 	return nil
 }
 
-type Movers_Mover struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Identity string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
-	// As in her Pass.
-	MovedUs       int64 `protobuf:"varint,2,opt,name=moved_us,json=movedUs,proto3" json:"moved_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Movers_Mover) Reset() {
-	*x = Movers_Mover{}
-	mi := &file_logpb_entry_proto_msgTypes[41]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Movers_Mover) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Movers_Mover) ProtoMessage() {}
-
-func (x *Movers_Mover) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[41]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Movers_Mover.ProtoReflect.Descriptor instead.
-func (*Movers_Mover) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{4, 0}
-}
-
-func (x *Movers_Mover) GetIdentity() string {
-	if x != nil {
-		return x.Identity
-	}
-	return ""
-}
-
-func (x *Movers_Mover) GetMovedUs() int64 {
-	if x != nil {
-		return x.MovedUs
-	}
-	return 0
-}
-
 var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xa1\x0f\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xd9\x0f\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -4970,12 +5087,13 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\atallies\x18\x9a\x03 \x01(\v2\x14.lantern.log.TalliesH\x00R\atallies\x12-\n" +
 	"\x11lapsed_through_us\x18\xe6\x01 \x01(\x03H\x00R\x0flapsedThroughUs\x12\x1a\n" +
 	"\aempty_s\x18\xe8\x01 \x01(\rH\x00R\x06emptyS\x124\n" +
-	"\brestored\x18\xbc\x05 \x01(\v2\x15.lantern.log.RemovalsH\x00R\brestored\x12(\n" +
-	"\x0eexpects_movers\x18\xea\x01 \x01(\bH\x00R\rexpectsMovers\x120\n" +
-	"\aarrived\x18\xeb\x01 \x01(\v2\x13.lantern.log.MoversH\x00R\aarrived\x126\n" +
+	"\brestored\x18\xbc\x05 \x01(\v2\x15.lantern.log.RemovalsH\x00R\brestored\x125\n" +
+	"\ainvited\x18\xbd\x05 \x01(\v2\x18.lantern.log.InvitationsH\x00R\ainvited\x12(\n" +
+	"\x0eexpects_movers\x18\xea\x01 \x01(\bH\x00R\rexpectsMovers\x126\n" +
 	"\tsummaries\x18\x9b\x03 \x03(\v2\x17.lantern.signal.SummaryR\tsummaries\x12.\n" +
-	"\abrought\x18\xb5\x01 \x01(\v2\x13.lantern.log.FormerR\abrought\x12\x1a\n" +
-	"\bmoved_us\x18\xe9\x01 \x01(\x03R\amovedUs\x124\n" +
+	"\abrought\x18\xb5\x01 \x01(\v2\x13.lantern.log.FormerR\abrought\x12=\n" +
+	"\vrejoined_as\x18\xbe\x05 \x01(\v2\x1b.lantern.signal.ParticipantR\n" +
+	"rejoinedAs\x124\n" +
 	"\x06sender\x18\xb6\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\x06sender\x12\x1d\n" +
 	"\n" +
 	"refused_us\x18U \x01(\x03R\trefusedUs\x12\"\n" +
@@ -4993,11 +5111,11 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x05scene\x18\xa1\x01 \x01(\v2\x12.lantern.log.SceneR\x05scene\x12)\n" +
 	"\rexpected_size\x18\x88\x04 \x01(\rH\x01R\fexpectedSize\x88\x01\x01B\b\n" +
 	"\x06detailB\x10\n" +
-	"\x0e_expected_sizeJ\x04\bT\x10UJ\x04\bW\x10X\"o\n" +
+	"\x0e_expected_sizeJ\x06\b\xe9\x01\x10\xea\x01J\x06\b\xeb\x01\x10\xec\x01J\x04\bT\x10UJ\x04\bW\x10X\"o\n" +
 	"\x06Moving\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\"\n" +
 	"\fparticipants\x18\x02 \x03(\rR\fparticipants\x121\n" +
-	"\boverride\x18\x03 \x01(\v2\x15.lantern.log.OverrideR\boverride\"\xf2\x02\n" +
+	"\boverride\x18\x03 \x01(\v2\x15.lantern.log.OverrideR\boverride\"\x8d\x03\n" +
 	"\x04Pass\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1b\n" +
 	"\tfrom_life\x18\x02 \x01(\x04R\bfromLife\x12=\n" +
@@ -5010,18 +5128,30 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x04from\x18\b \x01(\tR\x04from\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\t \x01(\x03R\texpiresUs\x12\x1a\n" +
-	"\bmoved_us\x18\xe6\x01 \x01(\x03R\amovedUs\"\x87\x01\n" +
+	"\bmoved_us\x18\xe6\x01 \x01(\x03R\amovedUs\x12\x19\n" +
+	"\ainvited\x18\xbc\x05 \x01(\bR\ainvited\"s\n" +
 	"\bKeptPass\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12%\n" +
 	"\x04pass\x18\x02 \x01(\v2\x11.lantern.log.PassR\x04pass\x12\x19\n" +
-	"\buntil_us\x18\x03 \x01(\x03R\auntilUs\x12\x18\n" +
-	"\aarrived\x18\x04 \x01(\bR\aarrived\"{\n" +
-	"\x06Movers\x121\n" +
-	"\x06people\x18\x01 \x03(\v2\x19.lantern.log.Movers.MoverR\x06people\x1a>\n" +
-	"\x05Mover\x12\x1a\n" +
-	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x19\n" +
-	"\bmoved_us\x18\x02 \x01(\x03R\amovedUs\"7\n" +
+	"\buntil_us\x18\x03 \x01(\x03R\auntilUsJ\x04\b\x04\x10\x05\"\xae\x02\n" +
+	"\n" +
+	"Invitation\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\x06R\bidentity\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\x06R\x06source\x12 \n" +
+	"\vparticipant\x18\x03 \x01(\rR\vparticipant\x12\x19\n" +
+	"\basked_us\x18\x04 \x01(\x03R\aaskedUs\x12\x1d\n" +
+	"\n" +
+	"invited_us\x18\x05 \x01(\x03R\tinvitedUs\x12\x12\n" +
+	"\x04seat\x18\x06 \x01(\bR\x04seat\x120\n" +
+	"\x04fate\x18\a \x01(\x0e2\x1c.lantern.log.Invitation.FateR\x04fate\"J\n" +
+	"\x04Fate\x12\r\n" +
+	"\tFATE_OPEN\x10\x00\x12\r\n" +
+	"\tFATE_USED\x10\x01\x12\x12\n" +
+	"\x0eFATE_OVERTAKEN\x10\x02\x12\x10\n" +
+	"\fFATE_REVOKED\x10\x03\"H\n" +
+	"\vInvitations\x129\n" +
+	"\vinvitations\x18\x01 \x03(\v2\x17.lantern.log.InvitationR\vinvitations\"7\n" +
 	"\aTallies\x12,\n" +
 	"\atallies\x18\x01 \x03(\v2\x12.lantern.log.TallyR\atallies\"\xc8\x05\n" +
 	"\x05Tally\x12 \n" +
@@ -5085,17 +5215,15 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\bmetadata\x18\x01 \x01(\tR\bmetadata\x12.\n" +
 	"\x06policy\x18\x02 \x01(\v2\x16.lantern.signal.PolicyR\x06policy\x12#\n" +
 	"\rexpected_size\x18\x03 \x01(\rR\fexpectedSize\x121\n" +
-	"\btimeline\x18\x04 \x01(\v2\x15.lantern.log.TimelineR\btimeline\"\xa0\x02\n" +
+	"\btimeline\x18\x04 \x01(\v2\x15.lantern.log.TimelineR\btimeline\"\xf6\x01\n" +
 	"\bTimeline\x12-\n" +
 	"\astarted\x18\x01 \x01(\v2\x13.lantern.log.MomentR\astarted\x12/\n" +
 	"\bdetached\x18\x02 \x01(\v2\x13.lantern.log.MomentR\bdetached\x12)\n" +
 	"\x05ended\x18\x03 \x01(\v2\x13.lantern.log.MomentR\x05ended\x123\n" +
 	"\n" +
 	"configured\x18\x04 \x01(\v2\x13.lantern.log.MomentR\n" +
-	"configured\x12\x1c\n" +
-	"\tclosed_us\x18\xe6\x01 \x01(\x03R\bclosedUs\x12\x1a\n" +
-	"\bmoved_us\x18\xe7\x01 \x01(\x03R\amovedUs\x12\x1a\n" +
-	"\bsince_us\x18\xe8\x01 \x01(\x03R\asinceUs\"=\n" +
+	"configured\x12\x1a\n" +
+	"\bsince_us\x18\xe8\x01 \x01(\x03R\asinceUsJ\x06\b\xe6\x01\x10\xe7\x01J\x06\b\xe7\x01\x10\xe8\x01\"=\n" +
 	"\x06Moment\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
 	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\"V\n" +
@@ -5140,7 +5268,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"rtcp_block\x18\x05 \x01(\rR\trtcpBlock\x12\x14\n" +
 	"\x05guard\x18\x06 \x01(\rR\x05guard\x12\x1f\n" +
 	"\vfirst_index\x18\a \x01(\rR\n" +
-	"firstIndex\"\xb0\x04\n" +
+	"firstIndex\"\xaf\x04\n" +
 	"\vCredentials\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12.\n" +
@@ -5159,8 +5287,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"datesJoins\x121\n" +
 	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideR\boverride\x120\n" +
 	"\x13editable_attributes\x18\xb4\x01 \x01(\bR\x12editableAttributes\x12\x1b\n" +
-	"\badmitted\x18\xe6\x01 \x01(\bR\badmitted\x12\x1c\n" +
-	"\twanted_us\x18\xec\x01 \x01(\x03R\bwantedUs\"\x8a\x03\n" +
+	"\badmitted\x18\xe6\x01 \x01(\bR\badmitted\x12\x13\n" +
+	"\x04pass\x18\xbc\x05 \x01(\x06R\x04passJ\x06\b\xec\x01\x10\xed\x01\"\x8a\x03\n" +
 	"\bOverride\x12.\n" +
 	"\x06signed\x18\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06signed\x124\n" +
 	"\x06change\x18\x02 \x01(\v2\x1c.lantern.signal.GrantsChangeR\x06change\x12\x17\n" +
@@ -5185,26 +5313,26 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\bgiven_us\x18\xe6\x01 \x03(\v2$.lantern.log.Superseded.GivenUsEntryR\agivenUs\x1a:\n" +
 	"\fGivenUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"z\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x95\x01\n" +
 	"\x06Ruling\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\tR\x05value\x12\x1b\n" +
 	"\tcutoff_us\x18\x02 \x01(\x03R\bcutoffUs\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x03 \x01(\bR\n" +
 	"superseded\x12\x1d\n" +
-	"\treclaimed\x18\xe6\x01 \x01(\bR\treclaimed\"\xbd\x01\n" +
+	"\treclaimed\x18\xe6\x01 \x01(\bR\treclaimed\x12\x19\n" +
+	"\abrought\x18\xbc\x05 \x01(\bR\abrought\"\xbd\x01\n" +
 	"\x05Guest\x12+\n" +
 	"\x05guest\x18\x01 \x01(\v2\x15.lantern.signal.GuestR\x05guest\x12\x1b\n" +
 	"\tissued_us\x18\x02 \x01(\x03R\bissuedUs\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x1a\n" +
 	"\bunplaced\x182 \x01(\bR\bunplaced\x12/\n" +
-	"\x06grants\x18\xe6\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\"z\n" +
+	"\x06grants\x18\xe6\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\"c\n" +
 	"\x04Exit\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\rR\vparticipant\x12\x17\n" +
-	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\x12\x1b\n" +
-	"\twanted_us\x18\x04 \x01(\x03R\bwantedUs\"Y\n" +
+	"\atime_us\x18\x03 \x01(\x03R\x06timeUsJ\x04\b\x04\x10\x05\"Y\n" +
 	"\x04Keys\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\x12\x17\n" +
@@ -5271,8 +5399,9 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"stopped_us\x18# \x01(\x03R\tstoppedUs\x12\x1f\n" +
 	"\vfirst_index\x18$ \x01(\x04R\n" +
 	"firstIndex\x12&\n" +
-	"\x0fclock_offset_us\x18% \x01(\x03R\rclockOffsetUs\"\xc8\x0f\n" +
-	"\x05State\x12\x1a\n" +
+	"\x0fclock_offset_us\x18% \x01(\x03R\rclockOffsetUs\"\x84\x10\n" +
+	"\x05State\x12:\n" +
+	"\vinvitations\x18\xbc\x05 \x03(\v2\x17.lantern.log.InvitationR\vinvitations\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
 	"\bsettings\x18\x03 \x01(\v2\x15.lantern.log.SettingsR\bsettings\x12\x17\n" +
@@ -5343,7 +5472,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\toverruled\x18\x05 \x01(\bR\toverruled\"9\n" +
 	"\x05Break\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xb3\a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\x8d\b\n" +
 	"\x06Former\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
 	"\tissued_us\x18\x02 \x01(\x03R\bissuedUs\x12\x1d\n" +
@@ -5368,15 +5497,18 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"unanswered\x18: \x01(\bR\n" +
 	"unanswered\x12\x1b\n" +
 	"\boutsider\x18\xe6\x01 \x01(\bR\boutsider\x12/\n" +
-	"\x06grants\x18\xe7\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x12\x1c\n" +
-	"\twanted_us\x18\xe8\x01 \x01(\x03R\bwantedUs\x12:\n" +
+	"\x06grants\x18\xe7\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x12\x13\n" +
+	"\x04pass\x18\xbc\x05 \x01(\x06R\x04pass\x12=\n" +
+	"\vrejoined_as\x18\xbd\x05 \x01(\v2\x1b.lantern.signal.ParticipantR\n" +
+	"rejoinedAs\x12\x1a\n" +
+	"\bmoved_on\x18\xbe\x05 \x01(\bR\amovedOn\x12:\n" +
 	"\arulings\x18F \x03(\v2 .lantern.log.Former.RulingsEntryR\arulings\x1aB\n" +
 	"\x14AdminAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aO\n" +
 	"\fRulingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.lantern.log.RulingR\x05value:\x028\x01\"\xb8\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.lantern.log.RulingR\x05value:\x028\x01J\x06\b\xe8\x01\x10\xe9\x01\"\xb8\x01\n" +
 	"\aRemoval\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
 	"\tcutoff_us\x18\x02 \x01(\x03R\bcutoffUs\x12\x1d\n" +
@@ -5393,8 +5525,11 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\aoutcome\x18\x02 \x01(\v2\x15.lantern.signal.EventR\aoutcome\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x12\n" +
 	"\x04life\x18n \x01(\x04R\x04life\x12\x19\n" +
-	"\buntil_us\x18F \x01(\x03R\auntilUs\"\xfd\t\n" +
+	"\buntil_us\x18F \x01(\x03R\auntilUs\"\xbc\n" +
+	"\n" +
 	"\x06Member\x12=\n" +
+	"\vrejoined_as\x18\xbc\x05 \x01(\v2\x1b.lantern.signal.ParticipantR\n" +
+	"rejoinedAs\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12:\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x18.lantern.log.CredentialsR\vcredentials\x12\x18\n" +
 	"\acounter\x18\x03 \x01(\x04R\acounter\x12+\n" +
@@ -5450,183 +5585,190 @@ func file_logpb_entry_proto_rawDescGZIP() []byte {
 	return file_logpb_entry_proto_rawDescData
 }
 
+var file_logpb_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_logpb_entry_proto_goTypes = []any{
-	(*Entry)(nil),                 // 0: lantern.log.Entry
-	(*Moving)(nil),                // 1: lantern.log.Moving
-	(*Pass)(nil),                  // 2: lantern.log.Pass
-	(*KeptPass)(nil),              // 3: lantern.log.KeptPass
-	(*Movers)(nil),                // 4: lantern.log.Movers
-	(*Tallies)(nil),               // 5: lantern.log.Tallies
-	(*Tally)(nil),                 // 6: lantern.log.Tally
-	(*Usage)(nil),                 // 7: lantern.log.Usage
-	(*Scene)(nil),                 // 8: lantern.log.Scene
-	(*Recording)(nil),             // 9: lantern.log.Recording
-	(*Saved)(nil),                 // 10: lantern.log.Saved
-	(*Timeline)(nil),              // 11: lantern.log.Timeline
-	(*Moment)(nil),                // 12: lantern.log.Moment
-	(*Saving)(nil),                // 13: lantern.log.Saving
-	(*Stay)(nil),                  // 14: lantern.log.Stay
-	(*Arrivals)(nil),              // 15: lantern.log.Arrivals
-	(*Presence)(nil),              // 16: lantern.log.Presence
-	(*Absence)(nil),               // 17: lantern.log.Absence
-	(*Settings)(nil),              // 18: lantern.log.Settings
-	(*Credentials)(nil),           // 19: lantern.log.Credentials
-	(*Override)(nil),              // 20: lantern.log.Override
-	(*Superseded)(nil),            // 21: lantern.log.Superseded
-	(*Ruling)(nil),                // 22: lantern.log.Ruling
-	(*Guest)(nil),                 // 23: lantern.log.Guest
-	(*Exit)(nil),                  // 24: lantern.log.Exit
-	(*Keys)(nil),                  // 25: lantern.log.Keys
-	(*Checkpoint)(nil),            // 26: lantern.log.Checkpoint
-	(*Progress)(nil),              // 27: lantern.log.Progress
-	(*Slot)(nil),                  // 28: lantern.log.Slot
-	(*Mapping)(nil),               // 29: lantern.log.Mapping
-	(*Block)(nil),                 // 30: lantern.log.Block
-	(*Inbound)(nil),               // 31: lantern.log.Inbound
-	(*State)(nil),                 // 32: lantern.log.State
-	(*Tenure)(nil),                // 33: lantern.log.Tenure
-	(*Predecessor)(nil),           // 34: lantern.log.Predecessor
-	(*Break)(nil),                 // 35: lantern.log.Break
-	(*Former)(nil),                // 36: lantern.log.Former
-	(*Removal)(nil),               // 37: lantern.log.Removal
-	(*Removals)(nil),              // 38: lantern.log.Removals
-	(*Command)(nil),               // 39: lantern.log.Command
-	(*Member)(nil),                // 40: lantern.log.Member
-	(*Movers_Mover)(nil),          // 41: lantern.log.Movers.Mover
-	nil,                           // 42: lantern.log.Override.SetUsEntry
-	nil,                           // 43: lantern.log.Superseded.GivenUsEntry
-	nil,                           // 44: lantern.log.Former.AdminAttributesEntry
-	nil,                           // 45: lantern.log.Former.RulingsEntry
-	nil,                           // 46: lantern.log.Member.RulingsEntry
-	(*signalpb.Event)(nil),        // 47: lantern.signal.Event
-	(*signalpb.Transport)(nil),    // 48: lantern.signal.Transport
-	(*signalpb.Summary)(nil),      // 49: lantern.signal.Summary
-	(*signalpb.Participant)(nil),  // 50: lantern.signal.Participant
-	(*signalpb.Grants)(nil),       // 51: lantern.signal.Grants
-	(*signalpb.Freezes)(nil),      // 52: lantern.signal.Freezes
-	(*signalpb.Roster)(nil),       // 53: lantern.signal.Roster
-	(*adminpb.Recording)(nil),     // 54: lantern.admin.Recording
-	(*signalpb.Policy)(nil),       // 55: lantern.signal.Policy
-	(*signalpb.GrantsChange)(nil), // 56: lantern.signal.GrantsChange
-	(*signalpb.Guest)(nil),        // 57: lantern.signal.Guest
-	(*signalpb.Track)(nil),        // 58: lantern.signal.Track
-	(signalpb.End_Reason)(0),      // 59: lantern.signal.End.Reason
-	(*Worker)(nil),                // 60: lantern.log.Worker
-	(signalpb.Source)(0),          // 61: lantern.signal.Source
-	(*signalpb.Subscription)(nil), // 62: lantern.signal.Subscription
-	(signalpb.SlotKind)(0),        // 63: lantern.signal.SlotKind
+	(Invitation_Fate)(0),          // 0: lantern.log.Invitation.Fate
+	(*Entry)(nil),                 // 1: lantern.log.Entry
+	(*Moving)(nil),                // 2: lantern.log.Moving
+	(*Pass)(nil),                  // 3: lantern.log.Pass
+	(*KeptPass)(nil),              // 4: lantern.log.KeptPass
+	(*Invitation)(nil),            // 5: lantern.log.Invitation
+	(*Invitations)(nil),           // 6: lantern.log.Invitations
+	(*Tallies)(nil),               // 7: lantern.log.Tallies
+	(*Tally)(nil),                 // 8: lantern.log.Tally
+	(*Usage)(nil),                 // 9: lantern.log.Usage
+	(*Scene)(nil),                 // 10: lantern.log.Scene
+	(*Recording)(nil),             // 11: lantern.log.Recording
+	(*Saved)(nil),                 // 12: lantern.log.Saved
+	(*Timeline)(nil),              // 13: lantern.log.Timeline
+	(*Moment)(nil),                // 14: lantern.log.Moment
+	(*Saving)(nil),                // 15: lantern.log.Saving
+	(*Stay)(nil),                  // 16: lantern.log.Stay
+	(*Arrivals)(nil),              // 17: lantern.log.Arrivals
+	(*Presence)(nil),              // 18: lantern.log.Presence
+	(*Absence)(nil),               // 19: lantern.log.Absence
+	(*Settings)(nil),              // 20: lantern.log.Settings
+	(*Credentials)(nil),           // 21: lantern.log.Credentials
+	(*Override)(nil),              // 22: lantern.log.Override
+	(*Superseded)(nil),            // 23: lantern.log.Superseded
+	(*Ruling)(nil),                // 24: lantern.log.Ruling
+	(*Guest)(nil),                 // 25: lantern.log.Guest
+	(*Exit)(nil),                  // 26: lantern.log.Exit
+	(*Keys)(nil),                  // 27: lantern.log.Keys
+	(*Checkpoint)(nil),            // 28: lantern.log.Checkpoint
+	(*Progress)(nil),              // 29: lantern.log.Progress
+	(*Slot)(nil),                  // 30: lantern.log.Slot
+	(*Mapping)(nil),               // 31: lantern.log.Mapping
+	(*Block)(nil),                 // 32: lantern.log.Block
+	(*Inbound)(nil),               // 33: lantern.log.Inbound
+	(*State)(nil),                 // 34: lantern.log.State
+	(*Tenure)(nil),                // 35: lantern.log.Tenure
+	(*Predecessor)(nil),           // 36: lantern.log.Predecessor
+	(*Break)(nil),                 // 37: lantern.log.Break
+	(*Former)(nil),                // 38: lantern.log.Former
+	(*Removal)(nil),               // 39: lantern.log.Removal
+	(*Removals)(nil),              // 40: lantern.log.Removals
+	(*Command)(nil),               // 41: lantern.log.Command
+	(*Member)(nil),                // 42: lantern.log.Member
+	nil,                           // 43: lantern.log.Override.SetUsEntry
+	nil,                           // 44: lantern.log.Superseded.GivenUsEntry
+	nil,                           // 45: lantern.log.Former.AdminAttributesEntry
+	nil,                           // 46: lantern.log.Former.RulingsEntry
+	nil,                           // 47: lantern.log.Member.RulingsEntry
+	(*signalpb.Event)(nil),        // 48: lantern.signal.Event
+	(*signalpb.Transport)(nil),    // 49: lantern.signal.Transport
+	(*signalpb.Summary)(nil),      // 50: lantern.signal.Summary
+	(*signalpb.Participant)(nil),  // 51: lantern.signal.Participant
+	(*signalpb.Grants)(nil),       // 52: lantern.signal.Grants
+	(*signalpb.Freezes)(nil),      // 53: lantern.signal.Freezes
+	(*signalpb.Roster)(nil),       // 54: lantern.signal.Roster
+	(*adminpb.Recording)(nil),     // 55: lantern.admin.Recording
+	(*signalpb.Policy)(nil),       // 56: lantern.signal.Policy
+	(*signalpb.GrantsChange)(nil), // 57: lantern.signal.GrantsChange
+	(*signalpb.Guest)(nil),        // 58: lantern.signal.Guest
+	(*signalpb.Track)(nil),        // 59: lantern.signal.Track
+	(signalpb.End_Reason)(0),      // 60: lantern.signal.End.Reason
+	(*Worker)(nil),                // 61: lantern.log.Worker
+	(signalpb.Source)(0),          // 62: lantern.signal.Source
+	(*signalpb.Subscription)(nil), // 63: lantern.signal.Subscription
+	(signalpb.SlotKind)(0),        // 64: lantern.signal.SlotKind
 }
 var file_logpb_entry_proto_depIdxs = []int32{
-	47,  // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
-	18,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
-	19,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
-	48,  // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
-	25,  // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
-	26,  // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
-	16,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
-	20,  // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
-	23,  // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
-	36,  // 9: lantern.log.Entry.recovered:type_name -> lantern.log.Former
-	9,   // 10: lantern.log.Entry.recording:type_name -> lantern.log.Recording
-	1,   // 11: lantern.log.Entry.moving:type_name -> lantern.log.Moving
-	5,   // 12: lantern.log.Entry.tallies:type_name -> lantern.log.Tallies
-	38,  // 13: lantern.log.Entry.restored:type_name -> lantern.log.Removals
-	4,   // 14: lantern.log.Entry.arrived:type_name -> lantern.log.Movers
-	49,  // 15: lantern.log.Entry.summaries:type_name -> lantern.signal.Summary
-	36,  // 16: lantern.log.Entry.brought:type_name -> lantern.log.Former
-	50,  // 17: lantern.log.Entry.sender:type_name -> lantern.signal.Participant
-	14,  // 18: lantern.log.Entry.stays:type_name -> lantern.log.Stay
-	13,  // 19: lantern.log.Entry.saving:type_name -> lantern.log.Saving
-	8,   // 20: lantern.log.Entry.scene:type_name -> lantern.log.Scene
-	20,  // 21: lantern.log.Moving.override:type_name -> lantern.log.Override
-	50,  // 22: lantern.log.Pass.participant:type_name -> lantern.signal.Participant
-	51,  // 23: lantern.log.Pass.grants:type_name -> lantern.signal.Grants
-	36,  // 24: lantern.log.Pass.decided:type_name -> lantern.log.Former
-	2,   // 25: lantern.log.KeptPass.pass:type_name -> lantern.log.Pass
-	41,  // 26: lantern.log.Movers.people:type_name -> lantern.log.Movers.Mover
-	6,   // 27: lantern.log.Tallies.tallies:type_name -> lantern.log.Tally
-	52,  // 28: lantern.log.Tally.freezes:type_name -> lantern.signal.Freezes
-	7,   // 29: lantern.log.Tally.usage:type_name -> lantern.log.Usage
-	53,  // 30: lantern.log.Scene.roster:type_name -> lantern.signal.Roster
-	54,  // 31: lantern.log.Recording.shown:type_name -> lantern.admin.Recording
-	55,  // 32: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
-	11,  // 33: lantern.log.Saved.timeline:type_name -> lantern.log.Timeline
-	12,  // 34: lantern.log.Timeline.started:type_name -> lantern.log.Moment
-	12,  // 35: lantern.log.Timeline.detached:type_name -> lantern.log.Moment
-	12,  // 36: lantern.log.Timeline.ended:type_name -> lantern.log.Moment
-	12,  // 37: lantern.log.Timeline.configured:type_name -> lantern.log.Moment
-	10,  // 38: lantern.log.Saving.saved:type_name -> lantern.log.Saved
-	51,  // 39: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
-	17,  // 40: lantern.log.Presence.absences:type_name -> lantern.log.Absence
-	51,  // 41: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
-	48,  // 42: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
-	20,  // 43: lantern.log.Credentials.override:type_name -> lantern.log.Override
-	51,  // 44: lantern.log.Override.signed:type_name -> lantern.signal.Grants
-	56,  // 45: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
-	51,  // 46: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
-	21,  // 47: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
-	42,  // 48: lantern.log.Override.set_us:type_name -> lantern.log.Override.SetUsEntry
-	56,  // 49: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
-	51,  // 50: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
-	43,  // 51: lantern.log.Superseded.given_us:type_name -> lantern.log.Superseded.GivenUsEntry
-	57,  // 52: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
-	51,  // 53: lantern.log.Guest.grants:type_name -> lantern.signal.Grants
-	27,  // 54: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
-	28,  // 55: lantern.log.Progress.slots:type_name -> lantern.log.Slot
-	31,  // 56: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
-	30,  // 57: lantern.log.Slot.media:type_name -> lantern.log.Block
-	30,  // 58: lantern.log.Slot.rtx:type_name -> lantern.log.Block
-	30,  // 59: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
-	29,  // 60: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
-	18,  // 61: lantern.log.State.settings:type_name -> lantern.log.Settings
-	40,  // 62: lantern.log.State.members:type_name -> lantern.log.Member
-	58,  // 63: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	39,  // 64: lantern.log.State.commands:type_name -> lantern.log.Command
-	59,  // 65: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
-	37,  // 66: lantern.log.State.removals:type_name -> lantern.log.Removal
-	36,  // 67: lantern.log.State.formers:type_name -> lantern.log.Former
-	55,  // 68: lantern.log.State.policy:type_name -> lantern.signal.Policy
-	23,  // 69: lantern.log.State.guests:type_name -> lantern.log.Guest
-	15,  // 70: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
-	35,  // 71: lantern.log.State.breaks:type_name -> lantern.log.Break
-	36,  // 72: lantern.log.State.decided:type_name -> lantern.log.Former
-	57,  // 73: lantern.log.State.returning:type_name -> lantern.signal.Guest
-	34,  // 74: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
-	36,  // 75: lantern.log.State.sleepers:type_name -> lantern.log.Former
-	33,  // 76: lantern.log.State.tenures:type_name -> lantern.log.Tenure
-	36,  // 77: lantern.log.State.continued:type_name -> lantern.log.Former
-	10,  // 78: lantern.log.State.saved:type_name -> lantern.log.Saved
-	9,   // 79: lantern.log.State.recordings:type_name -> lantern.log.Recording
-	3,   // 80: lantern.log.State.passes:type_name -> lantern.log.KeptPass
-	24,  // 81: lantern.log.State.stay_exits:type_name -> lantern.log.Exit
-	24,  // 82: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
-	11,  // 83: lantern.log.State.timeline:type_name -> lantern.log.Timeline
-	60,  // 84: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
-	44,  // 85: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
-	20,  // 86: lantern.log.Former.override:type_name -> lantern.log.Override
-	61,  // 87: lantern.log.Former.silenced:type_name -> lantern.signal.Source
-	51,  // 88: lantern.log.Former.grants:type_name -> lantern.signal.Grants
-	45,  // 89: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
-	37,  // 90: lantern.log.Removals.removals:type_name -> lantern.log.Removal
-	47,  // 91: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	50,  // 92: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	19,  // 93: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	62,  // 94: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	27,  // 95: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	20,  // 96: lantern.log.Member.override:type_name -> lantern.log.Override
-	61,  // 97: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	61,  // 98: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	63,  // 99: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
-	6,   // 100: lantern.log.Member.tally:type_name -> lantern.log.Tally
-	46,  // 101: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
-	22,  // 102: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
-	22,  // 103: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
-	104, // [104:104] is the sub-list for method output_type
-	104, // [104:104] is the sub-list for method input_type
-	104, // [104:104] is the sub-list for extension type_name
-	104, // [104:104] is the sub-list for extension extendee
-	0,   // [0:104] is the sub-list for field type_name
+	48,  // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
+	20,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
+	21,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
+	49,  // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
+	27,  // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
+	28,  // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
+	18,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
+	22,  // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
+	25,  // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
+	38,  // 9: lantern.log.Entry.recovered:type_name -> lantern.log.Former
+	11,  // 10: lantern.log.Entry.recording:type_name -> lantern.log.Recording
+	2,   // 11: lantern.log.Entry.moving:type_name -> lantern.log.Moving
+	7,   // 12: lantern.log.Entry.tallies:type_name -> lantern.log.Tallies
+	40,  // 13: lantern.log.Entry.restored:type_name -> lantern.log.Removals
+	6,   // 14: lantern.log.Entry.invited:type_name -> lantern.log.Invitations
+	50,  // 15: lantern.log.Entry.summaries:type_name -> lantern.signal.Summary
+	38,  // 16: lantern.log.Entry.brought:type_name -> lantern.log.Former
+	51,  // 17: lantern.log.Entry.rejoined_as:type_name -> lantern.signal.Participant
+	51,  // 18: lantern.log.Entry.sender:type_name -> lantern.signal.Participant
+	16,  // 19: lantern.log.Entry.stays:type_name -> lantern.log.Stay
+	15,  // 20: lantern.log.Entry.saving:type_name -> lantern.log.Saving
+	10,  // 21: lantern.log.Entry.scene:type_name -> lantern.log.Scene
+	22,  // 22: lantern.log.Moving.override:type_name -> lantern.log.Override
+	51,  // 23: lantern.log.Pass.participant:type_name -> lantern.signal.Participant
+	52,  // 24: lantern.log.Pass.grants:type_name -> lantern.signal.Grants
+	38,  // 25: lantern.log.Pass.decided:type_name -> lantern.log.Former
+	3,   // 26: lantern.log.KeptPass.pass:type_name -> lantern.log.Pass
+	0,   // 27: lantern.log.Invitation.fate:type_name -> lantern.log.Invitation.Fate
+	5,   // 28: lantern.log.Invitations.invitations:type_name -> lantern.log.Invitation
+	8,   // 29: lantern.log.Tallies.tallies:type_name -> lantern.log.Tally
+	53,  // 30: lantern.log.Tally.freezes:type_name -> lantern.signal.Freezes
+	9,   // 31: lantern.log.Tally.usage:type_name -> lantern.log.Usage
+	54,  // 32: lantern.log.Scene.roster:type_name -> lantern.signal.Roster
+	55,  // 33: lantern.log.Recording.shown:type_name -> lantern.admin.Recording
+	56,  // 34: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
+	13,  // 35: lantern.log.Saved.timeline:type_name -> lantern.log.Timeline
+	14,  // 36: lantern.log.Timeline.started:type_name -> lantern.log.Moment
+	14,  // 37: lantern.log.Timeline.detached:type_name -> lantern.log.Moment
+	14,  // 38: lantern.log.Timeline.ended:type_name -> lantern.log.Moment
+	14,  // 39: lantern.log.Timeline.configured:type_name -> lantern.log.Moment
+	12,  // 40: lantern.log.Saving.saved:type_name -> lantern.log.Saved
+	52,  // 41: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
+	19,  // 42: lantern.log.Presence.absences:type_name -> lantern.log.Absence
+	52,  // 43: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
+	49,  // 44: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
+	22,  // 45: lantern.log.Credentials.override:type_name -> lantern.log.Override
+	52,  // 46: lantern.log.Override.signed:type_name -> lantern.signal.Grants
+	57,  // 47: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
+	52,  // 48: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
+	23,  // 49: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
+	43,  // 50: lantern.log.Override.set_us:type_name -> lantern.log.Override.SetUsEntry
+	57,  // 51: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
+	52,  // 52: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
+	44,  // 53: lantern.log.Superseded.given_us:type_name -> lantern.log.Superseded.GivenUsEntry
+	58,  // 54: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
+	52,  // 55: lantern.log.Guest.grants:type_name -> lantern.signal.Grants
+	29,  // 56: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
+	30,  // 57: lantern.log.Progress.slots:type_name -> lantern.log.Slot
+	33,  // 58: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
+	32,  // 59: lantern.log.Slot.media:type_name -> lantern.log.Block
+	32,  // 60: lantern.log.Slot.rtx:type_name -> lantern.log.Block
+	32,  // 61: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
+	31,  // 62: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
+	5,   // 63: lantern.log.State.invitations:type_name -> lantern.log.Invitation
+	20,  // 64: lantern.log.State.settings:type_name -> lantern.log.Settings
+	42,  // 65: lantern.log.State.members:type_name -> lantern.log.Member
+	59,  // 66: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	41,  // 67: lantern.log.State.commands:type_name -> lantern.log.Command
+	60,  // 68: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	39,  // 69: lantern.log.State.removals:type_name -> lantern.log.Removal
+	38,  // 70: lantern.log.State.formers:type_name -> lantern.log.Former
+	56,  // 71: lantern.log.State.policy:type_name -> lantern.signal.Policy
+	25,  // 72: lantern.log.State.guests:type_name -> lantern.log.Guest
+	17,  // 73: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
+	37,  // 74: lantern.log.State.breaks:type_name -> lantern.log.Break
+	38,  // 75: lantern.log.State.decided:type_name -> lantern.log.Former
+	58,  // 76: lantern.log.State.returning:type_name -> lantern.signal.Guest
+	36,  // 77: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
+	38,  // 78: lantern.log.State.sleepers:type_name -> lantern.log.Former
+	35,  // 79: lantern.log.State.tenures:type_name -> lantern.log.Tenure
+	38,  // 80: lantern.log.State.continued:type_name -> lantern.log.Former
+	12,  // 81: lantern.log.State.saved:type_name -> lantern.log.Saved
+	11,  // 82: lantern.log.State.recordings:type_name -> lantern.log.Recording
+	4,   // 83: lantern.log.State.passes:type_name -> lantern.log.KeptPass
+	26,  // 84: lantern.log.State.stay_exits:type_name -> lantern.log.Exit
+	26,  // 85: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
+	13,  // 86: lantern.log.State.timeline:type_name -> lantern.log.Timeline
+	61,  // 87: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
+	45,  // 88: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
+	22,  // 89: lantern.log.Former.override:type_name -> lantern.log.Override
+	62,  // 90: lantern.log.Former.silenced:type_name -> lantern.signal.Source
+	52,  // 91: lantern.log.Former.grants:type_name -> lantern.signal.Grants
+	51,  // 92: lantern.log.Former.rejoined_as:type_name -> lantern.signal.Participant
+	46,  // 93: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
+	39,  // 94: lantern.log.Removals.removals:type_name -> lantern.log.Removal
+	48,  // 95: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	51,  // 96: lantern.log.Member.rejoined_as:type_name -> lantern.signal.Participant
+	51,  // 97: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	21,  // 98: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	63,  // 99: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	29,  // 100: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	22,  // 101: lantern.log.Member.override:type_name -> lantern.log.Override
+	62,  // 102: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	62,  // 103: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	64,  // 104: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
+	8,   // 105: lantern.log.Member.tally:type_name -> lantern.log.Tally
+	47,  // 106: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
+	24,  // 107: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
+	24,  // 108: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
+	109, // [109:109] is the sub-list for method output_type
+	109, // [109:109] is the sub-list for method input_type
+	109, // [109:109] is the sub-list for extension type_name
+	109, // [109:109] is the sub-list for extension extendee
+	0,   // [0:109] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -5662,22 +5804,23 @@ func file_logpb_entry_proto_init() {
 		(*Entry_LapsedThroughUs)(nil),
 		(*Entry_EmptyS)(nil),
 		(*Entry_Restored)(nil),
+		(*Entry_Invited)(nil),
 		(*Entry_ExpectsMovers)(nil),
-		(*Entry_Arrived)(nil),
 	}
-	file_logpb_entry_proto_msgTypes[40].OneofWrappers = []any{}
+	file_logpb_entry_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_entry_proto_rawDesc), len(file_logpb_entry_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_logpb_entry_proto_goTypes,
 		DependencyIndexes: file_logpb_entry_proto_depIdxs,
+		EnumInfos:         file_logpb_entry_proto_enumTypes,
 		MessageInfos:      file_logpb_entry_proto_msgTypes,
 	}.Build()
 	File_logpb_entry_proto = out.File

@@ -3185,10 +3185,13 @@ type MoveResult struct {
 	// Empty if somebody was shown or hidden, and so joins the same meeting again.
 	To    string `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
 	Moved uint32 `protobuf:"varint,2,opt,name=moved,proto3" json:"moved,omitempty"`
-	// Their clients cannot follow a move, so they are still in the room.
+	// They are still in the room, since their clients cannot follow a move, or the other room has not taken them.
 	Stayed uint32 `protobuf:"varint,3,opt,name=stayed,proto3" json:"stayed,omitempty"`
 	// These identities were not in the room.
-	Absent        uint32 `protobuf:"varint,4,opt,name=absent,proto3" json:"absent,omitempty"`
+	Absent uint32 `protobuf:"varint,4,opt,name=absent,proto3" json:"absent,omitempty"`
+	// How many of those who stayed the other room has refused, and its reason for one of them.
+	Refused       uint32 `protobuf:"varint,700,opt,name=refused,proto3" json:"refused,omitempty"`
+	Refusal       string `protobuf:"bytes,701,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3249,6 +3252,20 @@ func (x *MoveResult) GetAbsent() uint32 {
 		return x.Absent
 	}
 	return 0
+}
+
+func (x *MoveResult) GetRefused() uint32 {
+	if x != nil {
+		return x.Refused
+	}
+	return 0
+}
+
+func (x *MoveResult) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
 }
 
 type Unpublish struct {
@@ -4410,13 +4427,15 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\n" +
 	"identities\x18\x02 \x03(\tR\n" +
 	"identities\x12\x1c\n" +
-	"\teverybody\x18\x03 \x01(\bR\teverybody\"b\n" +
+	"\teverybody\x18\x03 \x01(\bR\teverybody\"\x98\x01\n" +
 	"\n" +
 	"MoveResult\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x14\n" +
 	"\x05moved\x18\x02 \x01(\rR\x05moved\x12\x16\n" +
 	"\x06stayed\x18\x03 \x01(\rR\x06stayed\x12\x16\n" +
-	"\x06absent\x18\x04 \x01(\rR\x06absent\"!\n" +
+	"\x06absent\x18\x04 \x01(\rR\x06absent\x12\x19\n" +
+	"\arefused\x18\xbc\x05 \x01(\rR\arefused\x12\x19\n" +
+	"\arefusal\x18\xbd\x05 \x01(\tR\arefusal\"!\n" +
 	"\tUnpublish\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\rR\x05track\"2\n" +
 	"\x04Mute\x12\x14\n" +

@@ -66,6 +66,8 @@ func (c *call) moveParticipant(wish *livekitpb.ParticipantMove) (proto.Message, 
 	}
 	var event signalpb.Event
 	switch err = c.Ask(http.MethodPost, m.path("move"), &signalpb.Move{To: wish.DestinationRoom, Identities: []string{p.Identity}}, &event); {
+	case event.GetMoveResult().GetRefused() > 0:
+		err = twirp.Refuse("failed_precondition", "the other room refuses: %s", event.GetMoveResult().GetRefusal())
 	case event.GetMoveResult().GetStayed() > 0:
 		err = twirp.Refuse("failed_precondition", "this participant's client cannot follow a move")
 	case event.GetMoveResult().GetAbsent() > 0:

@@ -39,7 +39,7 @@ func restoreArchive(from *logpb.State) archive {
 
 // decided reports whether a departed participant's next join depends on more than its having been there.
 func decided(f *logpb.Former) bool {
-	return f.Override != nil || len(f.AdminAttributes)+len(f.Rulings)+len(f.Silenced) > 0
+	return f.Override != nil || f.RejoinedAs != nil || len(f.AdminAttributes)+len(f.Rulings)+len(f.Silenced) > 0
 }
 
 // awaySecret returns 0 unless only a time-out or a new era ended the session.

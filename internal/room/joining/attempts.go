@@ -168,8 +168,8 @@ func (e *Entrance) ApplyArrivals(entry *logpb.Entry) {
 	if entry.Event.GetJoined() != nil || entry.GetGuest() != nil || isDatedCommand {
 		e.clockSkewUs = entry.ClockSkewUs
 	}
-	if entry.Brought != nil || entry.GetExpectsMovers() { // Whoever comes late must find that the meeting has ended, if it has.
-		e.arrivals.GuestsUntilUs = max(e.arrivals.GuestsUntilUs, entry.TimeUs+(PassMemory+PassLife).Microseconds())
+	if (entry.Brought != nil || entry.GetExpectsMovers()) && e.present.Version() < version.Invitations {
+		e.arrivals.GuestsUntilUs = max(e.arrivals.GuestsUntilUs, entry.TimeUs+invitationLife.Microseconds())
 	}
 	switch a, event := e.arrivals, entry.Event; {
 	case event.GetJoined() != nil:

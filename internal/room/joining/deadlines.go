@@ -7,12 +7,12 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// A kept pass and a dropped guest's time to come back end by an entry, since the room's clock runs on in an outage.
+// A kept pass, an invitation and a dropped guest's time to come back end by an entry, since the room's clock runs on in an outage.
 
 // PassDeadlines returns the entry that ends all of those whose time will be up by then, or nil if there are none.
 func (e *Entrance) PassDeadlines(then time.Duration) *logpb.Entry {
 	us := then.Microseconds()
-	passDue := e.KeepsPasses() && e.passes[0].UntilUs <= us
+	passDue := e.KeepsPasses() && e.passes[0].UntilUs <= us || len(e.invitations.due(us)) > 0
 	if !passDue && !slices.ContainsFunc(e.guestExits, func(exit *logpb.Exit) bool { return due(exit, us) }) {
 		return nil
 	}
@@ -25,6 +25,7 @@ func due(exit *logpb.Exit, us int64) bool {
 
 // ApplyDeadlines takes such an entry.
 func (e *Entrance) ApplyDeadlines(throughUs int64) {
+	e.invitations.lapse(throughUs)
 	for len(e.passes) > 0 && e.passes[0].UntilUs <= throughUs {
 		e.passes = e.passes[1:]
 	}

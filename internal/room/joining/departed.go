@@ -19,6 +19,7 @@ func RecordOf(m *logpb.Member) *logpb.Former {
 	f := &logpb.Former{
 		Identity: m.Participant.GetIdentity(), IssuedUs: m.Credentials.GetIssuedUs(), ExpiresUs: m.Credentials.GetExpiresUs(),
 		AdminAttributes: map[string]string{}, AdminSetUs: m.AdminSetUs, Override: m.Override, Rulings: m.Rulings,
+		Pass: m.Credentials.GetPass(), RejoinedAs: m.RejoinedAs,
 	}
 	for _, key := range m.AdminKeys {
 		if m.Rulings[key] == nil {
@@ -51,9 +52,6 @@ func (e *Entrance) ApplyDeparture(m *logpb.Member) *logpb.Former {
 	added := e.placed(RecordOf(m), m)
 	if e.tracksIdentities() {
 		e.noteStayExit(m)
-		if m.Participant.GetGrants().GetHidden() {
-			added.WantedUs = m.Credentials.GetWantedUs()
-		}
 		added.Outsider = outsider(m)
 		if m.Override == nil {
 			added.Grants = m.Credentials.GetGrants()
@@ -67,7 +65,7 @@ func (e *Entrance) remember(added *logpb.Former) {
 	excess := max(0, len(e.recent)+1-rememberedDepartures)
 	for _, departed := range e.recent[:excess] { // A log that an earlier release lowered can have several too many.
 		departed = proto.CloneOf(departed)
-		departed.Grants, departed.WantedUs = nil, 0
+		departed.Grants = nil
 		e.archive.add(departed)
 	}
 	e.recent = append(e.recent[excess:], added)
@@ -152,6 +150,9 @@ func (e *Entrance) away(secret []byte) *logpb.Former {
 	}
 	return nil
 }
+
+// MayForget reports whether a meeting that has given out some ids can have forgotten a hidden participant.
+func MayForget(ids uint32) bool { return ids > rememberedDepartures }
 
 // RecentlyDeparted is Departed for the last to leave.
 func (e *Entrance) RecentlyDeparted(identity string) *logpb.Former { return e.recent.find(identity) }

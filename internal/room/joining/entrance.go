@@ -55,6 +55,8 @@ type Entrance struct {
 
 	// passes wait for those who have been moved, oldest first.
 	passes []*logpb.KeptPass
+	// invitations are for those whom other rooms move here.
+	invitations invitations
 
 	removals removals
 	// These are how far wall time, and the app's clock, are known to run ahead of the room's.
@@ -68,7 +70,7 @@ func Restore(from *logpb.State, present Participants, meetings *epochs.Meetings)
 	e := Entrance{
 		present: present, meetings: meetings, policy: from.Policy, guests: from.Guests, returning: restorePlaces(from.Returning),
 		recent: from.Formers, archive: restoreArchive(from), spent: from.Departed, arrivals: from.Arrivals,
-		stayExits: from.StayExits, guestExits: from.GuestExits,
+		stayExits: from.StayExits, guestExits: from.GuestExits, invitations: restoreInvitations(from.Invitations),
 		passes: slices.Clone(from.Passes), removals: removals{}, clockSkewUs: from.ClockSkewUs, issuerAheadUs: from.IssuerAheadUs,
 	}
 	for _, r := range from.Removals {
@@ -82,7 +84,7 @@ func (e *Entrance) SaveTo(to *logpb.State) {
 	to.Policy, to.Guests, to.Returning = e.policy, e.guests, e.returning.sorted()
 	to.Formers, to.Decided, to.Sleepers, to.Attended = e.recent, e.archive.sorted(), e.archive.queued(), e.archive.attended
 	to.Departed, to.Arrivals, to.Passes = e.spent, e.arrivals, e.passes
-	to.StayExits, to.GuestExits = e.stayExits, e.guestExits
+	to.StayExits, to.GuestExits, to.Invitations = e.stayExits, e.guestExits, e.invitations.sorted()
 	to.Removals, to.ClockSkewUs, to.IssuerAheadUs = e.removals.sorted(), e.clockSkewUs, e.issuerAheadUs
 }
 
@@ -92,7 +94,8 @@ func (e *Entrance) RemembersUntilUs() int64 {
 }
 
 // ApplyJoin takes an identity off every list, and returns the record of its last session, which may be nil.
-func (e *Entrance) ApplyJoin(identity string, token HeldToken, nowUs int64) *logpb.Former {
+func (e *Entrance) ApplyJoin(identity string, token *logpb.Credentials, nowUs int64) *logpb.Former {
+	e.invitations.noteJoin(identity, token)
 	e.drop(identity)
 	e.dropPass(identity)
 	e.noteToken(token, nowUs)
@@ -107,7 +110,7 @@ func (e *Entrance) ApplyJoin(identity string, token HeldToken, nowUs int64) *log
 // ApplyFinalEnd forgets a meeting that no other continues. It cannot wait for the next one's start, whose first join is decided before that.
 func (e *Entrance) ApplyFinalEnd() {
 	e.policy, e.returning, e.recent, e.archive = nil, nil, nil, archive{}
-	e.endExits()
+	e.stayExits, e.guestExits = nil, nil
 }
 
 // ApplyFreshStart takes the start of a meeting that continues no other.

@@ -11,40 +11,9 @@ import (
 
 func (e *Entrance) noteStayExit(m *logpb.Member) {
 	if who := m.Participant; !who.GetGrants().GetHidden() {
-		exit := &logpb.Exit{Identity: who.GetIdentity(), Participant: who.GetId(), WantedUs: m.Credentials.GetWantedUs()}
+		exit := &logpb.Exit{Identity: who.GetIdentity(), Participant: who.GetId()}
 		e.stayExits = slice.Newest(append(e.stayExits, exit), rememberedDepartures)
 	}
-}
-
-// endExits takes a meeting's end. Its ids then mean nobody, but another room may still ask who had come.
-func (e *Entrance) endExits() {
-	e.guestExits = nil
-	if !e.tracksIdentities() {
-		e.stayExits = nil
-		return
-	}
-	for _, m := range e.present.Members() {
-		e.noteStayExit(m)
-	}
-	for i, exit := range e.stayExits {
-		e.stayExits[i] = &logpb.Exit{Identity: exit.Identity, WantedUs: exit.WantedUs}
-	}
-}
-
-// lastWantedUs returns when an identity's latest stay was asked for, by wall time, or 0 if none is known.
-func (e *Entrance) lastWantedUs(identity string) int64 {
-	if m := e.present.Identified(identity); m != nil {
-		return m.Credentials.GetWantedUs()
-	}
-	if hiddenUs := e.RecentlyDeparted(identity).GetWantedUs(); hiddenUs != 0 {
-		return hiddenUs
-	}
-	for _, exit := range slices.Backward(e.stayExits) {
-		if exit.Identity == identity {
-			return exit.WantedUs
-		}
-	}
-	return 0
 }
 
 func (e *Entrance) noteGuestExit(identity string, nowUs int64) {

@@ -3,13 +3,13 @@ package joining
 import (
 	"cmp"
 	"crypto/subtle"
-	"maps"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -57,24 +57,47 @@ func (e *Entrance) AfterWholeFeed(pass *logpb.Pass) *logpb.Pass {
 	return pass
 }
 
-// CheckPass refuses a join with a pass if the identity has joined in another way since that move.
-func (e *Entrance) CheckPass(admission *clusterpb.Admission) *signalpb.Error {
-	if admission.Previous == nil && e.lastWantedUs(admission.Participant.Identity) > admission.Pass.MovedUs {
-		return JoinedElsewhere()
+// CheckRemoval refuses a move of somebody who was removed. Her token was signed for another room, so however new it is, it lifts no removal here.
+func (e *Entrance) CheckRemoval(identity string, now time.Duration) *signalpb.Error {
+	if !e.Barred(identity, 0, now) || e.Removal(identity).GetReturned() {
+		return nil
 	}
-	return nil
+	if last := e.LastSession(identity); last != nil && !last.Removed {
+		return nil
+	}
+	return refuse(signalpb.Error_CODE_FORBIDDEN, "the participant was removed from the room")
 }
 
-// WantedUs returns the wall time by which a join's stay is ordered against moves. A client that joins again by itself keeps its last.
-func (e *Entrance) WantedUs(admission *clusterpb.Admission) int64 {
-	if !e.tracksIdentities() {
-		return 0
+// CheckPass refuses an arrival if something has come between that and its move.
+func (e *Entrance) CheckPass(admission *clusterpb.Admission) *signalpb.Error {
+	identity, pass := admission.Participant.Identity, admission.Pass
+	switch {
+	case admission.Previous.GetLife() != 0:
+		return nil
+	case LeadsBack(pass) && e.stayedSince(identity, pass):
+		return JoinedElsewhere()
+	case LeadsBack(pass), !pass.Invited:
+		return nil
 	}
-	us := admission.Pass.GetMovedUs()
-	if byApp := admission.Pass == nil && admission.Previous == nil; byApp && admission.AskedUs != 0 {
-		us = admission.AskedUs - admission.DelayUs + admission.ClockSkewUs
+	return checkInvitation(e.invitations.of(identity), PassID(pass))
+}
+
+// stayedSince reports whether an identity has joined in another way since this room gave it a pass.
+func (e *Entrance) stayedSince(identity string, pass *logpb.Pass) bool {
+	last := e.LastSession(identity)
+	if last.GetPass() == PassID(pass) {
+		return false
 	}
-	return max(us, e.lastWantedUs(admission.Participant.Identity))
+	order := cmp.Or(cmp.Compare(last.GetLife(), pass.FromLife), cmp.Compare(last.GetParticipant(), pass.Decided.GetParticipant()))
+	return e.present.Identified(identity) != nil || last.GetParticipant() != 0 && order > 0
+}
+
+// OpensDoor reports whether a pass, which may be nil, takes its holder past a lock and the waiting room.
+func (e *Entrance) OpensDoor(pass *logpb.Pass) bool {
+	if pass == nil || LeadsBack(pass) {
+		return pass != nil && e.meetings.GoesOn(epochs.Epoch(pass.FromLife))
+	}
+	return checkInvitation(e.invitations.of(pass.Participant.GetIdentity()), PassID(pass)) == nil
 }
 
 // WallUs turns a time on the room's clock into wall time, which all rooms share.
@@ -128,12 +151,12 @@ func TurnsBack(refusal signalpb.Error_Code) bool {
 
 // Bring returns what holds for somebody who joins with a pass, given this room's own record of her, which may be nil.
 // Of two decisions the later holds, so that showing a pass again undoes nothing.
-func Bring(admission *clusterpb.Admission, local *logpb.Former, forThisMeeting bool) (*logpb.Former, *signalpb.Error) {
+func Bring(admission *clusterpb.Admission, local *logpb.Former) (*logpb.Former, *signalpb.Error) {
 	brought := admission.Pass.GetDecided()
 	if admission.Previous != nil && local != nil {
 		// A gateway takes a pass of any age for this. So the stay must have begun with it, or by a rejoin whose grants are known.
 		sameToken := local.IssuedUs == brought.GetIssuedUs() && local.ExpiresUs == brought.GetExpiresUs()
-		if rejoined := forThisMeeting && local.Continues != 0 && SignedGrants(local) != nil; !sameToken && !rejoined {
+		if rejoined := local.Pass == PassID(admission.Pass) && SignedGrants(local) != nil; !sameToken && !rejoined {
 			return nil, JoinedElsewhere()
 		}
 		return local, nil
@@ -147,10 +170,17 @@ func Bring(admission *clusterpb.Admission, local *logpb.Former, forThisMeeting b
 		earlier, later = later, earlier
 	}
 	merged.Override = combined(earlier, later)
-	maps.Copy(merged.Rulings, brought.GetRulings())
+	for key, ruling := range brought.GetRulings() {
+		merged.Rulings[key] = proto.CloneOf(ruling)
+		merged.Rulings[key].Brought = true
+	}
 	for key, ruling := range local.GetRulings() {
-		if ruling.CutoffUs > merged.Rulings[key].GetCutoffUs() {
+		switch theirs := merged.Rulings[key]; {
+		case ruling.Brought && local.MovedOn: // It left with her, so her pass has whatever became of it.
+		case ruling.CutoffUs > theirs.GetCutoffUs():
 			merged.Rulings[key] = ruling
+		case theirs != nil && ruling.CutoffUs == theirs.CutoffUs:
+			theirs.Brought = ruling.Brought
 		}
 	}
 	return merged, nil

@@ -83,6 +83,7 @@ func (e *Entrance) cutoffAhead(held HeldToken, nowUs, ahead int64) int64 {
 
 // ApplyRemoval keeps an identity's present tokens out, and forgets the role that it had.
 func (e *Entrance) ApplyRemoval(identity string, held HeldToken, nowUs int64) {
+	e.invitations.settle(e.invitations.of(identity), logpb.Invitation_FATE_REVOKED)
 	earlier, untilUs := e.removals[identity], nowUs+removalCarriesFor.Microseconds()
 	expiresUs := cmp.Or(held.GetExpiresUs(), untilUs+e.clockSkewUs) - e.clockSkewUs // The first version logged nothing of the token.
 	e.removals[identity] = &logpb.Removal{

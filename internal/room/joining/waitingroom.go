@@ -71,10 +71,8 @@ func (e *Entrance) Screen(secret []byte, admission *clusterpb.Admission, grants 
 		return true, nil
 	case e.holdsSeat(admission):
 		return false, nil
-	case admission.Pass != nil: // Full rooms that exchange people would otherwise each wait for the other.
-		return false, e.CheckCap(identity, grants)
 	}
-	return false, e.checkCapForNewcomer(identity, grants)
+	return false, e.CheckCap(identity, grants)
 }
 
 // unplaced reports a guest who was held by a policy that the log may have lost: one from an earlier

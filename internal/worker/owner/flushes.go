@@ -17,6 +17,7 @@ const (
 type flushes struct {
 	*ownership
 	people people
+	movers *movers
 	// requests has the moves that wait, and all later requests of their askers.
 	requests []heldRequest
 }
@@ -69,7 +70,8 @@ func (*flushes) note(p *person, report *signalpb.Report) {
 func (f *flushes) keep(s *Session, request *signalpb.Request) bool {
 	p := s.person
 	moves := p.grants().GetModerate() && f.state.Undecided(p.id, request.Counter)
-	if !p.held && (!moves || !f.holdsUp(s, request.Change)) {
+	waits := p.held || moves && (f.movers.requestWaits(s, request) || f.holdsUp(s, request.Change))
+	if !waits {
 		return false
 	}
 	p.held, f.requests = true, append(f.requests, heldRequest{s, p, request})

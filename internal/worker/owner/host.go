@@ -41,8 +41,8 @@ type Host struct {
 	// Now is monotonic, and Wall is the clock that tokens are dated by.
 	Now  func() time.Duration
 	Wall func() time.Time
-	// Inquire gives an inquiry to some gateway, if there is one. It does not block.
-	Inquire func(*clusterpb.Inquiry)
+	// Invite gives a question to some gateway, if there is one. It does not block.
+	Invite func(*clusterpb.Invite)
 	// Stopped is called by an owner that has stopped for good. No more sessions may be given to it after that.
 	Stopped func(*Owner)
 

@@ -208,7 +208,7 @@ func (m *meeting) tick() (_ clusterpb.Release_Reason, release bool) {
 	}
 	// An ended meeting's log is deleted once nothing depends on it. If its name is wanted
 	// before that, the log is claimed again and the next meeting goes on in it.
-	needed := m.clock() < m.state.NeededUntil() || m.state.DropKeys(m.clock()) != nil ||
+	needed := m.clock() < m.state.NeededUntil() || m.state.DropKeys(m.clock()) != nil || m.state.KeepsInvitations() ||
 		m.state.KeepsPasses() //mutant:pass-keeps-log
 	switch owes := m.webhooks.owes(); {
 	case !owes && m.longSince(max(m.held, m.used)) && !needed:

@@ -3,6 +3,8 @@ package owner
 import (
 	"testing"
 
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -13,13 +15,18 @@ type halfDown struct{ Store }
 func (halfDown) Available(shard int) bool { return shard == 0 }
 func (halfDown) Chain(room string) []int  { return []int{map[string]int{"far": 1}[room]} }
 
-func TestAMoveToARoomWhoseShardIsDownIsRefused(t *testing.T) {
-	r := &requests{ownership: &ownership{host: &Host{Store: halfDown{}}}}
-	for to, want := range map[string]signalpb.Error_Code{"near": 0, "far": signalpb.Error_CODE_UNAVAILABLE} {
-		entry := &logpb.Entry{Detail: &logpb.Entry_Moving{Moving: &logpb.Moving{To: to}}}
-		r.checkDestination(entry)
-		if entry.Event.GetRejected().GetCode() != want || (entry.Detail == nil) != (want != 0) {
-			t.Errorf("a move to %s comes to %v", to, entry)
+func TestAMoveIsRefusedWhileTheOtherShardIsDownOrAnUpgradeIsUnfinished(t *testing.T) {
+	for _, c := range []struct {
+		to      string
+		version uint32
+		refused bool
+	}{{"near", version.Invitations, false}, {"far", version.Invitations, true}, {"near", version.Invitations - 1, true}} {
+		state := room.Restore(&logpb.State{Settings: &logpb.Settings{Version: c.version}})
+		m := &movers{ownership: &ownership{host: &Host{Store: halfDown{}}, state: state}}
+		entry := &logpb.Entry{Event: &signalpb.Event{}, Detail: &logpb.Entry_Moving{Moving: &logpb.Moving{To: c.to, Participants: []uint32{1}}}}
+		m.keepInvited(&Session{question: &question{invited: map[uint32]bool{1: true}}}, entry)
+		if forRetry := entry.Event.GetRejected().GetRetryAfterMs() > 0; forRetry != c.refused || (entry.Detail == nil) != c.refused {
+			t.Errorf("a move to %s at version %d comes to %v", c.to, c.version, entry)
 		}
 	}
 }

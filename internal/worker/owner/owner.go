@@ -89,11 +89,11 @@ func New(host *Host, shard int, assign *clusterpb.Assign, prepared *Preparation)
 	o.transports = &transports{ownership: shared, journal: o.journal, people: o.people, media: o.media}
 	o.attendance = &attendance{ownership: shared, journal: o.journal, people: o.people}
 	o.calls = &calls{ownership: shared, journal: o.journal, audience: o.audience}
-	o.flushes = &flushes{ownership: shared, people: o.people}
+	o.movers = &movers{ownership: shared, journal: o.journal, questions: map[int64]*question{}}
+	o.flushes = &flushes{ownership: shared, people: o.people, movers: o.movers}
 	o.lossy = &lossy{ownership: shared, audience: o.audience, people: o.people}
-	o.requests = &requests{ownership: shared, journal: o.journal, budget: &budget{ownership: shared}, meeting: o.meeting}
+	o.requests = &requests{ownership: shared, movers: o.movers, journal: o.journal, budget: &budget{ownership: shared}, meeting: o.meeting}
 	o.recorders = &recorders{ownership: shared, journal: o.journal, meeting: o.meeting, people: o.people}
-	o.movers = &movers{ownership: shared, journal: o.journal}
 	o.reception = &reception{
 		ownership: shared, journal: o.journal, retention: o.retention, people: o.people, audience: o.audience,
 		talkers: o.talkers, qualities: o.qualities, waitingRoom: o.waitingRoom, demands: o.demands, transports: o.transports, requests: o.requests,
@@ -131,7 +131,6 @@ func (o *Owner) tick() {
 			o.attendance.check(now)
 			o.views.tick(now)
 			o.recorders.tick(now)
-			o.movers.tick(now)
 			o.waitingRoom.tick()
 			o.regulars.tick(o.awake)
 			o.webhooks.note()
@@ -165,7 +164,6 @@ func (o *Owner) committed(through uint64) { //mutant:apply-committed
 		o.apply(p.Entry)
 		o.views.note(p.Event)
 		o.recorders.note(p.Entry)
-		o.movers.note(p.Entry)
 		o.intake.charge(o.people[p.Event.GetActor()], began)
 	})
 }

@@ -111,8 +111,10 @@ func (r *reception) serve() {
 			r.park(s)
 		case s.command.GetRecorderReport() != nil:
 			r.recorders.report(s.command.RecorderReport, r.answerTo(s))
-		case s.command.GetComing() != nil, s.command.GetArrived() != nil:
+		case concernsMovers(s.command):
 			r.movers.hear(s.command, r.answerTo(s))
+		case r.movers.commandWaits(s):
+			r.park(s)
 		case r.flushes.holdsUp(s, s.command.GetChange()): //mutant:flush-movers
 			r.park(s)
 		case s.command != nil:
@@ -140,7 +142,7 @@ func (r *reception) command(s *Session) {
 	answer := func(outcome *signalpb.Event, meetingID epochs.MeetingID) {
 		r.answerTo(s)(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Outcome{Outcome: outcome}, Life: uint64(meetingID)})
 	}
-	if !r.requests.command(s.command, s.storeHint, answer) {
+	if !r.requests.command(s, answer) {
 		r.detach(s)
 	}
 }
@@ -148,10 +150,6 @@ func (r *reception) command(s *Session) {
 func (r *reception) join(s *Session) {
 	isNew := r.state.Holder(s.join.Secret) == 0
 	if isNew && r.turnAwayUnwanted(s) {
-		return
-	}
-	if isNew && r.movers.holdUp(s.join.Admission) {
-		r.park(s)
 		return
 	}
 	// What is logged at the start of an outage commits at its end, when its client may long have given up.

@@ -2,7 +2,6 @@ package owner
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/epochs"
@@ -19,6 +18,7 @@ type requests struct {
 	journal *journal
 	budget  *budget
 	meeting *meeting
+	movers  *movers
 }
 
 func (r *requests) commitsSoon(storeHint bool) bool {
@@ -43,7 +43,7 @@ func (r *requests) request(s *Session, request *signalpb.Request, storeHint, she
 		r.commitsSoon(storeHint) && //mutant:change-in-outage
 		!shed:
 		entry := r.state.Request(p.id, request.Counter, request.Change)
-		r.checkDestination(entry)
+		r.movers.keepInvited(s, entry)
 		r.budget.charge(&p.allowance, entry)
 		refusal.Error = entry.Event.GetRejected()
 		breaksChain := chained && refusal.Error.GetRetryAfterMs() != 0
@@ -121,7 +121,8 @@ func (r *requests) join(s *Session) (logged bool, refusal *signalpb.Error) {
 
 // command decides a change from the admin API, and answers once that has committed. It
 // reports false, and never answers, if the meeting that it asks for must start under the next epoch.
-func (r *requests) command(command *clusterpb.Command, storeHint bool, answer func(outcome *signalpb.Event, meetingID epochs.MeetingID)) bool {
+func (r *requests) command(s *Session, answer func(outcome *signalpb.Event, meetingID epochs.MeetingID)) bool {
+	command, storeHint := s.command, s.storeHint
 	outcome := r.state.Answer(command, r.clock())
 	if outcome == nil {
 		if !command.Retry && !r.commitsSoon(storeHint) {
@@ -129,7 +130,7 @@ func (r *requests) command(command *clusterpb.Command, storeHint bool, answer fu
 			return true
 		}
 		afford := func(entries []*logpb.Entry) {
-			r.checkDestination(entries[len(entries)-1])
+			r.movers.keepInvited(s, entries[len(entries)-1])
 			r.budget.charge(&r.budget.admin, entries...)
 		}
 		if command.Create {
@@ -168,12 +169,4 @@ func (r *requests) decide(command *clusterpb.Command, afford func([]*logpb.Entry
 		}
 	})
 	return cmp.Or(outcome, &signalpb.Event{Position: r.state.Position()})
-}
-
-// checkDestination refuses a move to a room that nobody could join now. Its people would have no media until the store was back.
-func (r *requests) checkDestination(entry *logpb.Entry) {
-	down := func(shard int) bool { return !r.host.Store.Available(shard) }
-	if to := entry.GetMoving().GetTo(); to != "" && slices.ContainsFunc(r.host.Store.Chain(to), down) {
-		room.Reject(entry, unavailable(refusedNoQuorum, "the store of the other room is down"))
-	}
 }

@@ -44,6 +44,8 @@ type Session struct {
 	storeConfirmed bool
 	// heldSince is when its move began to wait for a flush, or 0.
 	heldSince time.Duration
+	// question is for the move that waits for another room, or nil.
+	question *question
 	// pass goes with its last message, if its participant has been moved.
 	pass *logpb.Pass
 }

@@ -14,8 +14,9 @@ export function expectReturns(): void {
 function move(room: Room, people: Participant[] | "everybody", to: string): void {
   for (const { identity } of people === "everybody" ? room.participants.values() : people)
     sent.set(identity, { to, at: performance.now() });
-  const tell = ({ stayed, absent }: MoveResult) => {
-    if (stayed) toast(`${stayed} could not be moved to ${to}, and stayed here.`);
+  const tell = ({ stayed, absent, refusal }: MoveResult) => {
+    if (stayed)
+      toast(`${stayed} could not be moved to ${to}, and stayed here${refusal ? `: ${refusal}` : ""}.`);
     else if (absent) toast(`${absent} had already left.`);
   };
   room.move(people, to).then(tell, (error) => toast(`Nobody was moved to ${to}. ${describe(error)}`));

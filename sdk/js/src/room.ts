@@ -391,8 +391,8 @@ export class Room extends Emitter<RoomEvents> {
     if (bytesOf(JSON.stringify(value)).length > maxMoveBytes)
       throw new LanternError("limit", "move so many people in several calls");
     const { kind } = await this.#session.request({ case: "move", value }).decided;
-    const { moved, stayed, absent } = kind.value as MoveResult;
-    return { moved, stayed, absent };
+    const { moved, stayed, absent, refused, refusal } = kind.value as Required<MoveResult>;
+    return { moved, stayed, absent, ...(refused > 0 && { refused, refusal }) };
   }
 
   /**

@@ -131,8 +131,11 @@ export interface Policy {
 /** What became of the people whom `Room.move` named. */
 export interface MoveResult {
   readonly moved: number;
-  /** Their clients cannot follow a move, so they are still here. */
+  /** They are still here, since their clients cannot follow a move, or the other room has not taken them. */
   readonly stayed: number;
+  /** How many of those the other room has refused, if any, and its reason for one of them. */
+  readonly refused?: number;
+  readonly refusal?: string;
   /** They had left already. */
   readonly absent: number;
 }

@@ -1,0 +1,161 @@
+//go:build !race
+
+package seeded
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room/joining"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const overCap = signalpb.Error_CODE_LIMIT
+
+func (d *desk) moveAll(to string) *signalpb.MoveResult {
+	result := d.command(&clusterpb.Command{Change: changeOf(`move{to:"` + to + `" everybody:true}`)}).GetMoveResult()
+	d.w.Run(50 * ms)
+	return result
+}
+
+// withOneFreeSeat starts a meeting for two, with its host in it.
+func (d *desk) withOneFreeSeat() *desk {
+	d.join(d.pass("host"))
+	d.admin(`policy{max_participants:2}`)
+	return d
+}
+
+func TestARoomTakesOnlyAsManyMoversAsItHasSeats(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b, ada, bob := a.next("b").withOneFreeSeat(), a.join(a.follower("ada")), a.join(a.follower("bob"))
+		r := a.moveAll("b")
+		expect(t, "moved, stayed and refused", fmt.Sprint(r.Moved, r.Stayed, r.Refused, r.Refusal != ""), "1 1 1 true")
+		expect(t, "Bob's call", bob.closed, nil)
+		b.crash()
+		expect(t, "a newcomer", b.join(b.pass("cy")).closed.GetCode(), overCap)
+		expect(t, "Ada's pass", b.join(b.byPass(ada.moved, a)).closed, nil)
+	})
+}
+
+func TestTheSeatOfAMoverWhoNeverArrivesLapses(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b, ada := a.next("b").withOneFreeSeat(), a.join(a.follower("ada"))
+		a.moveAll("b")
+		a.w.Run(joining.PassMemory + 10*time.Second)
+		cy := b.join(b.pass("cy"))
+		expect(t, "a newcomer", cy.closed, nil)
+		expect(t, "her pass while he is there", b.join(b.byPass(ada.moved, a)).closed.GetCode(), overCap)
+		cy.ask(`leave{}`)
+		expect(t, "her pass once he has left", b.join(b.byPass(ada.moved, a)).closed, nil)
+	})
+}
+
+func TestTurningBackTakesNoRoomPastItsCap(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		c, ada := a.next("c"), a.leaveOnlySeat("ada", "b")
+		bob := c.leaveOnlySeat("bob", a.room)
+		expect(t, "her return while Bob is on his way", a.join(a.byPass(ada.moved, a)).closed.GetCode(), overCap)
+		there := a.join(a.byPass(bob.moved, c))
+		expect(t, "her return once he is there", a.join(a.byPass(ada.moved, a)).closed.GetCode(), overCap)
+		there.ask(`leave{}`)
+		expect(t, "her return once he has left", a.join(a.byPass(ada.moved, a)).closed, nil)
+		expect(t, "the people in a room for one", a.state().Size(), 1)
+	})
+}
+
+func TestTurningBackReplacesNoLaterStay(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		laptop := a.leaveOnlySeat("ada", "b")
+		phone := a.join(a.follower("ada"))
+		expect(t, "her laptop is replaced", a.join(a.byPass(laptop.moved, a)).closed.GetReplaced(), true)
+		phone.ask(`leave{}`)
+		expect(t, "it still is", a.join(a.byPass(laptop.moved, a)).closed.GetReplaced(), true)
+	})
+}
+
+func TestNobodyLeavesForARoomThatDoesNotAnswer(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		ada, invite := a.join(a.follower("ada")), a.owner().Invite
+		a.owner().Invite = func(*clusterpb.Invite) {}
+		command := &clusterpb.Command{Room: a.room, Epoch: a.claim().Epoch, Id: 1, Change: changeOf(`move{to:"b" everybody:true}`)}
+		call := a.send(a.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Command{Command: command}})
+		a.w.Run(5 * time.Second)
+		expect(t, "it is refused for a retry", call.outcome.GetRejected().GetRetryAfterMs() > 0, true)
+		a.owner().Invite = invite
+		expect(t, "a copy is refused too", a.command(command).GetRejected() != nil, true)
+		expect(t, "her call", ada.closed, nil)
+		expect(t, "those whom another call moves", a.moveAll("b").GetMoved(), 1)
+	})
+}
+
+func TestALateCopyOfAQuestionRevivesNoInvitation(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b, ada, invite := a.next("b").withOneFreeSeat(), a.join(a.follower("ada")), a.owner().Invite
+		var asked *clusterpb.Invite
+		a.owner().Invite = func(m *clusterpb.Invite) {
+			asked = m
+			invite(m)
+		}
+		a.moveAll("b")
+		b.admin(`end{}`)
+		invite(asked)
+		a.w.Run(time.Second)
+		expect(t, "her pass", b.join(b.byPass(ada.moved, a)).closed.GetCode(), forbidden)
+	})
+}
+
+func TestAPassPutsNobodyInTwoRooms(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b, first := a.next("b"), a.join(a.follower("ada"))
+		first.sendTo(b).sendTo(a.next("c"))
+		expect(t, "her first pass is spent", b.join(b.byPass(first.moved, a)).closed.GetReplaced(), true)
+	})
+}
+
+func TestTheFirstRoomsClockDecidesNoArrival(t *testing.T) {
+	for _, ahead := range []time.Duration{-time.Minute, time.Minute} {
+		t.Run(ahead.String(), func(t *testing.T) {
+			atDesk(t, func(a *desk) {
+				b, ada, bob := a.next("b").withOneFreeSeat(), a.join(a.follower("ada")), a.join(a.follower("bob"))
+				a.admin(`move{to:"b" identities:"bob"}`)
+				b.admin(`end{}`)
+				b.withOneFreeSeat().admin(`policy{locked:true}`)
+				a.moveAll("b")
+				ada.moved.MovedUs += ahead.Microseconds()
+				bob.moved.MovedUs += ahead.Microseconds()
+				expect(t, "a pass from before the end", b.join(b.byPass(bob.moved, a)).closed.GetCode(), forbidden)
+				expect(t, "one from after it", b.join(b.byPass(ada.moved, a)).closed, nil)
+			})
+		})
+	}
+}
+
+func TestADeviceThatMissedAMoveGivesWayToAHiddenStayOfAnEndedMeeting(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b, laptop := a.next("b"), a.join(a.follower("ada"))
+		a.moveAll("b")
+		b.join(b.viewer("ada")).ask(`leave{}`)
+		b.timeOut()
+		expect(t, "her laptop is replaced", b.join(b.byPass(laptop.moved, a)).closed.GetReplaced(), true)
+	})
+}
+
+func TestAPassOfTheLastReleaseOpensALockDuringTheUpgrade(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		a.foundAtPreviousVersion()
+		b := a.next("b")
+		lock := func() { b.withOneFreeSeat().admin(`policy{locked:true}`) }
+		oldPass := func(identity string) *clusterpb.Admission {
+			return b.byPass(&logpb.Pass{Participant: &signalpb.Participant{Identity: identity}, Decided: &logpb.Former{}, MovedUs: a.w.clock().UnixMicro()}, a)
+		}
+		lock()
+		ada, bob := oldPass("ada"), oldPass("bob")
+		expect(t, "a pass", b.join(ada).closed, nil)
+		b.admin(`end{}`)
+		lock()
+		expect(t, "one from before this meeting", b.join(bob).closed.GetCode(), forbidden)
+	})
+}
