@@ -11,6 +11,8 @@ import (
 
 	"github.com/pion/stun/v4"
 
+	wire "github.com/lanternwork/lantern/internal/media/ice"
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -85,20 +87,11 @@ func (i *ice) setCredentials(route *signalpb.Route) {
 	i.ufrag, i.password, i.fingerprint = route.IceUfrag, stun.NewShortTermIntegrity(route.IcePassword), route.Fingerprint
 }
 
-func parseAddresses(addresses []string) (parsed []netip.AddrPort) {
-	for _, address := range addresses {
-		if a, err := netip.ParseAddrPort(address); err == nil {
-			parsed = append(parsed, netip.AddrPortFrom(a.Addr().Unmap(), a.Port()))
-		}
-	}
-	return parsed
-}
-
 // restart reports whether datagrams may follow the first check, without waiting for its answer.
 // expected says that the worker was the standby, so that its nomination should come at any moment.
 func (i *ice) restart(epoch uint64, route *signalpb.Route, seamless, expected bool, now time.Duration) (ahead bool) {
 	c := i.t.c
-	i.turnTo(epoch, parseAddresses(route.Addresses), now)
+	i.turnTo(epoch, wire.ParseAddresses(route.Addresses), now)
 	i.setCredentials(route)
 	if delay := c.cfg.Trace.CheckDelay; delay != nil {
 		if expected {
@@ -132,9 +125,12 @@ func (i *ice) check(now time.Duration) {
 	}
 	wait := i.retryWait(now)
 	for _, to := range i.candidates {
-		if !i.selected.IsValid() || to == i.selected || i.tries >= 3 {
-			i.sendCheck(to, to == i.selected || len(i.candidates) == 1, now)
+		if !i.selected.IsValid() || to == i.selected || i.tries >= 3 || i.detoured() {
+			i.sendCheck(to, to == i.selected || len(i.candidates) == 1 && !i.detoured(), now)
 		}
+	}
+	for _, to := range i.detours(now) {
+		i.sendCheck(to, to == i.selected, now)
 	}
 	i.tries++
 	i.t.c.alarm.set(&i.checkAt, now+wait)
@@ -189,6 +185,9 @@ func (i *ice) sendCheck(to netip.AddrPort, nominate bool, now time.Duration) {
 	}
 	if nominate {
 		setters = append(setters, stun.RawAttribute{Type: stun.AttrUseCandidate})
+	}
+	if !i.direct(to) {
+		setters = append(setters, stun.RawAttribute{Type: wire.AttrDetour, Value: binary.BigEndian.AppendUint64(nil, i.epoch)})
 	}
 	m, err := buildSTUN(append(setters, i.password, stun.Fingerprint)...)
 	if err != nil {
@@ -248,7 +247,10 @@ func (i *ice) connect(at netip.AddrPort, now time.Duration) {
 		notify(c, c.cfg.Trace.Answered, i.epoch)
 	}
 	i.selected, i.sendTo = at, at
-	i.outstanding, i.tries, i.asking, c.media.unanswered = nil, 0, 0, 0
+	// The answer to a direct check may still come, and is preferred.
+	i.outstanding = slices.DeleteFunc(i.outstanding, func(ch check) bool { return i.direct(at) || !i.direct(ch.to) })
+	i.tries, i.asking, c.media.unanswered = 0, 0, 0
+	i.t.failed = slice.Without(slices.Clone(i.t.failed), at)
 	i.checkAt, i.lastHeard = c.alarm.nextBeat(now), now
 	i.setLost(false)
 }
@@ -295,6 +297,7 @@ func (i *ice) quietSince(now time.Duration) time.Duration {
 }
 
 func (i *ice) setLost(lost bool) {
+	lost = lost || i.detoured() // A worker that nobody reaches must still be replaced.
 	if c := i.t.c; lost != i.lost && c.signal.conn != nil {
 		i.lost = lost
 		c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Reach{Reach: &signalpb.Reach{Epoch: i.epoch, Lost: lost}}})

@@ -48,7 +48,7 @@ func (s *standby) follow(route *signalpb.Route, now time.Duration) {
 		s.route = nil // Its candidates stay, since its nomination may be on the way.
 	} else if route.Standby != s.route.GetStandby() {
 		s.former = slice.Newest(append(s.former, s.candidates), formerStandbys)
-		s.route, s.candidates = route, parseAddresses(route.StandbyAddresses)
+		s.route, s.candidates = route, wire.ParseAddresses(route.StandbyAddresses)
 		s.restart(now)
 	}
 }

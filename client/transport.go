@@ -218,6 +218,9 @@ func (t *transport) leave(epoch uint64, proof []byte, seamless bool, now time.Du
 	t.failed = nil
 	if t.cipher != nil && !seamless {
 		t.orphaned, t.failed = true, t.ice.candidates
+		if t.ice.detoured() {
+			t.failed = append(slices.Clip(t.failed), t.ice.selected)
+		}
 		t.notice.plan(&t.ice, proof, now)
 	}
 }

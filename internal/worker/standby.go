@@ -36,7 +36,7 @@ func (w *Worker) takeStandby(shard int, s *clusterpb.Standby) {
 	} else {
 		delete(w.standbys, s.Room)
 	}
-	w.Plane.StandBy(s.Room, w.standsBy(s.Room))
+	w.Plane.StandBy(s.Room, w.standsBy(s.Room), s.Epoch, s.Owner.GetMediaAddresses())
 	w.tellStandby(s)
 }
 

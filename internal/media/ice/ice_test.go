@@ -416,6 +416,25 @@ func BenchmarkNominate(b *testing.B) {
 	}
 }
 
+func TestOnlyAPathThatHasAnsweredIsLedToTheOwner(t *testing.T) {
+	b := newBench(t)
+	b.standby.SetOwner("room", 1, []string{"192.0.2.9:7000"})
+	b.standby.SetOwner("room", 1, nil)
+	b.check(1, direct)
+	b.check(1, spoofed)
+	b.answer(direct)
+	if len(b.standby.Owner(ada, 1, direct)) != 1 {
+		t.Error("the client is not led to its owner")
+	}
+	if b.standby.Owner(ada, 1, spoofed) != nil || b.standby.Owner(ada, 2, direct) != nil {
+		t.Error("a silent path, or a client of another epoch, is led there")
+	}
+	b.standby.SetOwner("room", 2, nil)
+	if b.standby.Owner(ada, 2, direct) != nil {
+		t.Error("the client is led to an earlier owner")
+	}
+}
+
 // It reports the memory that a standby keeps for each client.
 func BenchmarkStandBy(b *testing.B) {
 	const clients = 2000

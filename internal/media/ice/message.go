@@ -17,6 +17,8 @@ const (
 	AttrEpoch stun.AttrType = 0xc0e6
 	// AttrSSRCs holds the SSRC of each slot, if any has rolled at a crash. A client confirms them by copying it to its answer.
 	AttrSSRCs stun.AttrType = 0xc0e7
+	// AttrDetour asks a standby to pass a client's check, and what follows it, to the owner of an epoch.
+	AttrDetour stun.AttrType = 0xc0e8
 )
 
 // BindingIndication is the type of the message in which a client shows an old owner that proof.
@@ -71,6 +73,14 @@ func (m *Message) Ufrag() string { return string(m.ours[:ufragSize]) }
 
 // Controlled reports whether the sender asks the worker to be the controlling agent. Otherwise it takes that for ICE-lite.
 func (m *Message) Controlled() bool { return len(m.ours) > ufragSize }
+
+// Detour returns the epoch in a check's AttrDetour, or 0.
+func (m *Message) Detour() uint64 {
+	if epoch, _ := m.Get(AttrDetour); len(epoch) == 8 && m.IsCheck() && !m.Controlled() {
+		return binary.BigEndian.Uint64(epoch)
+	}
+	return 0
+}
 
 // Verify reports whether a check or an indication was signed with one of some passwords.
 func (m *Message) Verify(passwords ...string) (ok bool) {

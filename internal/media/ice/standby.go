@@ -3,6 +3,7 @@ package ice
 import (
 	"encoding/binary"
 	"math"
+	"net/netip"
 	"slices"
 	"time"
 )
@@ -25,6 +26,7 @@ type Standby struct {
 	// rooms has the time until which it does, and dismissed those for which that is not for ever, soonest first.
 	rooms     map[roomID]time.Duration
 	dismissed []roomID
+	owners    map[roomID]owner
 
 	byID map[ID]*keptPair
 	// bySeed finds the agent that an answer is for.
@@ -33,6 +35,12 @@ type Standby struct {
 	// order is where Tick goes through them. It may still have some that were taken.
 	order  []*keptPair
 	random func() uint64
+}
+
+// owner is where clients reach a room under an epoch.
+type owner struct {
+	epoch     uint64
+	addresses []netip.AddrPort
 }
 
 type keptPair struct {
@@ -45,11 +53,43 @@ type keptPair struct {
 
 // NewStandby returns an empty Standby.
 func NewStandby(random func() uint64) *Standby {
-	return &Standby{rooms: map[roomID]time.Duration{}, byID: map[ID]*keptPair{}, bySeed: map[uint64]*keptPair{}, counts: map[personID]int{}, random: random}
+	return &Standby{
+		rooms: map[roomID]time.Duration{}, owners: map[roomID]owner{},
+		byID: map[ID]*keptPair{}, bySeed: map[uint64]*keptPair{}, counts: map[personID]int{}, random: random,
+	}
 }
 
 // Appoint has it stand by for a room.
 func (s *Standby) Appoint(room string) { s.rooms[hashRoom(room)] = forever }
+
+// SetOwner follows Appoint. A new leader of the store may not know the addresses yet, and then those of the same epoch are kept.
+func (s *Standby) SetOwner(room string, epoch uint64, addresses []string) {
+	if id := hashRoom(room); len(addresses) > 0 || s.owners[id].epoch != epoch {
+		s.owners[id] = owner{epoch, ParseAddresses(addresses)}
+	}
+}
+
+// Owner returns the addresses of an epoch's owner, but only for a path on which the transport has answered a check.
+func (s *Standby) Owner(id ID, epoch uint64, from Path) []netip.AddrPort {
+	e, o := s.byID[id], s.owners[id.room()]
+	if e == nil || o.epoch != epoch {
+		return nil
+	}
+	if p := e.agent.find(from); p == nil || !p.valid {
+		return nil
+	}
+	return o.addresses
+}
+
+// ParseAddresses leaves out what is not one.
+func ParseAddresses(addresses []string) (parsed []netip.AddrPort) {
+	for _, address := range addresses {
+		if a, err := netip.ParseAddrPort(address); err == nil {
+			parsed = append(parsed, netip.AddrPortFrom(a.Addr().Unmap(), a.Port()))
+		}
+	}
+	return parsed
+}
 
 const forever = time.Duration(math.MaxInt64)
 
@@ -117,6 +157,7 @@ func (s *Standby) Tick(now time.Duration, send Send) {
 	for ; len(s.dismissed) > 0; s.dismissed = s.dismissed[1:] {
 		if until := s.rooms[s.dismissed[0]]; now >= until {
 			delete(s.rooms, s.dismissed[0])
+			delete(s.owners, s.dismissed[0])
 		} else if until != forever {
 			break
 		}

@@ -37,6 +37,11 @@ func (in *inlet) dispatchSTUN(l *Loop, d *udp.Datagram, known recipient) bool {
 		}
 		return awaited || known.partition != nil
 	}
+	if epoch := m.Detour(); epoch != 0 {
+		if part := p.directory.partition(m.ID); part == nil || part.Epoch != epoch {
+			return (part == nil || part.Epoch < epoch) && l.takeDetour(m, d, epoch) // A later owner nominates instead.
+		}
+	}
 	if part := p.directory.partition(m.ID); part != nil && m.Epoch <= part.Epoch {
 		part.accept(l, nil, d)
 		if known.partition == nil {
@@ -48,7 +53,7 @@ func (in *inlet) dispatchSTUN(l *Loop, d *udp.Datagram, known recipient) bool {
 	if authentic {
 		p.standby.checked(l, m, d.Path())
 	}
-	return authentic
+	return authentic || !m.IsCheck() && l.passOn(d)
 }
 
 // receiveCheck takes a Binding request, or an indication that may bring news of a successor.

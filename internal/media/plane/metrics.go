@@ -28,6 +28,9 @@ var (
 	strayDrops       = counter("datagrams_stray_total", "Arriving datagrams that were dropped, as they were for nobody.")
 	nominations      = counter("nominations_total", "Transports that were taken over by an ICE pair that this worker had kept as their standby.")
 
+	detoursOpen = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: metricPrefix + "detours", Help: "Clients whose media this worker passes on, since they cannot reach their room's owner.",
+	})
 	standbyTransports = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: metricPrefix + "standby_transports", Help: "Transports with which this worker keeps an ICE pair, as their room's standby.",
 	})

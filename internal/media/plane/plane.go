@@ -12,12 +12,17 @@ package plane
 
 import (
 	"math/rand/v2"
+	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/puzpuzpuz/xsync/v4"
 
 	"github.com/lanternwork/lantern/internal/media/handshake"
 	"github.com/lanternwork/lantern/internal/media/ice"
 	"github.com/lanternwork/lantern/internal/relay/announce"
+	"github.com/lanternwork/lantern/internal/udp"
 )
 
 // Plane is the worker's loops, and what they share. Any goroutine may use it once they have been added.
@@ -37,9 +42,13 @@ type Plane struct {
 	loops  []*Loop
 	inlets []*inlet
 	people atomic.Int32
+	// sendNow is for goroutines other than the loops. It is nil in simulations.
+	sendNow func(udp.Path, []byte)
 
 	directory directory
 	standby   standby
+	detours   *xsync.Map[netip.AddrPort, *detour]
+	passing   sync.WaitGroup
 	queue     runQueue
 	stalls    stallGuard
 	pace      pace
@@ -60,7 +69,7 @@ type Handshaker interface {
 func New(now func() time.Duration, handshaker Handshaker, keys ice.Keys) *Plane {
 	return &Plane{
 		PartitionSize: partitionSize, now: now, handshaker: handshaker, keys: keys, Certificate: &handshake.Shared{MACs: keys.MACs},
-		directory:  newDirectory(),
+		directory: newDirectory(), detours: xsync.NewMap[netip.AddrPort, *detour](),
 		impairment: impairment{queueDrops: func() float64 { return 0 }}, standby: standby{pairs: ice.NewStandby(rand.Uint64)},
 	}
 }

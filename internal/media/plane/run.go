@@ -115,7 +115,7 @@ func (p *Plane) staff(cores float64) {
 func (l *Loop) nextRest() (rest time.Duration, idle bool) {
 	p, worked := l.plane, l.now-l.woke
 	l.woke = 0
-	switch vacant := p.timers.count.Load() == 0 && p.directory.empty(); {
+	switch vacant := p.timers.count.Load() == 0 && p.directory.empty() && p.detours.Size() == 0; {
 	case l.number > 0 && (vacant || l.number > int(p.pace.helpers.Load())):
 		l.parked.Store(true)
 		return 0, true

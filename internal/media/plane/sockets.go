@@ -66,6 +66,7 @@ func (p *Plane) Listen(ctx context.Context, port Port, background *sync.WaitGrou
 		}
 	}
 	p.impairment.queueDrops = udp.QueueDrops
+	p.sendNow = func(to udp.Path, datagram []byte) { _ = sockets[0].SendNow(to, datagram) } // It is lost, as on any network.
 	actor.ReserveProcs(port.Loops)
 	background.Go(func() {
 		var loops sync.WaitGroup
@@ -73,11 +74,11 @@ func (p *Plane) Listen(ctx context.Context, port Port, background *sync.WaitGrou
 			loops.Go(func() { l.run(ctx) })
 		}
 		if p.relays != nil {
-			// A lost announcement is repeated anyway.
-			send := func(to netip.AddrPort, datagram []byte) { _ = sockets[0].SendNow(udp.Path{Remote: to}, datagram) }
+			send := func(to netip.AddrPort, datagram []byte) { p.sendNow(udp.Path{Remote: to}, datagram) }
 			loops.Go(func() { p.relays.Run(ctx, send) })
 		}
 		loops.Wait()
+		p.closeDetours()
 		for _, s := range sockets {
 			_ = s.Close()
 		}

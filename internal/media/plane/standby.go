@@ -1,6 +1,7 @@
 package plane
 
 import (
+	"net/netip"
 	"sync"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 )
 
 // standby keeps ICE pairs with the clients of rooms that this worker may come to own.
-// It has no keys, and sends only STUN. Any loop may use it.
+// It has no keys. Any loop may use it.
 type standby struct {
 	mu    sync.Mutex
 	pairs *ice.Standby
@@ -23,13 +24,14 @@ func (l *Loop) sendSTUN(to ice.Path, datagram []byte) {
 	l.send(udpPath(to), append(l.buffer(), datagram...))
 }
 
-// StandBy says whether this worker is a room's standby.
-func (p *Plane) StandBy(room string, is bool) {
+// StandBy says whether this worker is a room's standby, and where clients reach the owner of an epoch, if that is known.
+func (p *Plane) StandBy(room string, is bool, epoch uint64, owner []string) {
 	s := &p.standby
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if is {
 		s.pairs.Appoint(room)
+		s.pairs.SetOwner(room, epoch, owner)
 	} else {
 		s.pairs.Dismiss(room, p.now())
 	}
@@ -49,6 +51,12 @@ func (s *standby) answered(l *Loop, m *ice.Message, from udp.Path) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.pairs.Answered(m, icePath(from), l.now, l.sendSTUN)
+}
+
+func (s *standby) owner(of *detour) []netip.AddrPort {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.pairs.Owner(of.id, of.epoch, icePath(of.client))
 }
 
 func (s *standby) take(id ice.ID, epoch uint64) *ice.Agent {

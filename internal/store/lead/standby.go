@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -69,6 +71,10 @@ func (t *Term) standbyOf(name string) *clusterpb.Standby {
 	m := &clusterpb.Standby{Room: name}
 	if room := t.table.Room(name); room != nil {
 		m.Epoch, m.Owner, m.Standby = room.Claim.GetEpoch(), room.Claim.GetOwner(), room.Standby
+		if owner := t.workers[m.Owner.GetId()]; owner != nil && len(owner.links) > 0 && m.Standby != nil {
+			m.Owner = proto.CloneOf(m.Owner)
+			m.Owner.MediaAddresses = owner.links[0].Hello.GetMediaAddresses()
+		}
 	}
 	return m
 }

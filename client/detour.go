@@ -1,0 +1,33 @@
+package client
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+)
+
+// A client that cannot reach its worker, and has no relay to turn to, takes a detour: the room's standby passes its datagrams on.
+// Each routine check also tries the direct path, and the client returns when that answers.
+
+func (i *ice) direct(to netip.AddrPort) bool { return slices.Contains(i.candidates, to) }
+
+func (i *ice) detoured() bool { return i.selected.IsValid() && !i.direct(i.selected) }
+
+// detours returns the standbys' addresses to which the next check goes.
+func (i *ice) detours(now time.Duration) (addresses []netip.AddrPort) {
+	t, c := i.t, i.t.c
+	if i.detoured() {
+		addresses = append(addresses, i.selected)
+	}
+	hasRelay := !c.cfg.UDPOnly && len(c.session.route.GetRelayAddresses()) > 0
+	ownNetworkWorks := c.signal.conn == nil || i.overtaken()
+	if hasRelay || !ownNetworkWorks || !t.standby.paired || i.tries == 0 || !t.fallback.pathLost(i, now) {
+		return addresses
+	}
+	for _, to := range t.standby.candidates {
+		if to != i.selected && !i.direct(to) {
+			addresses = append(addresses, to)
+		}
+	}
+	return addresses
+}

@@ -1,0 +1,50 @@
+package client
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pion/stun/v4"
+
+	wire "github.com/lanternwork/lantern/internal/media/ice"
+)
+
+// answerAt answers the last of some checks that went to an address, and returns it, or nil if there is none.
+func (r *rig) answerAt(to netip.AddrPort, checks []sentDatagram) *stun.Message {
+	for _, d := range slices.Backward(checks) {
+		if m := (&stun.Message{Raw: d.data}); d.to == to && m.Decode() == nil && m.Contains(stun.AttrICEControlling) {
+			r.receiver(stun.MustBuild(m, stun.BindingSuccess, stun.NewShortTermIntegrity("password")).Raw, to)
+			return m
+		}
+	}
+	return nil
+}
+
+func TestAClientThatLosesItsRouteGoesByTheStandbyUntilItIsBack(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.nameStandby(1)
+		r.arrive(r.audio(1, 1), r.audio(1, 2))
+		time.Sleep(probeAfter - silence)
+		if r.answerAt(workerOf(2), r.takeDatagrams(stun.IsMessage)) != nil {
+			r.t.Fatal("the standby was asked before it had time to take the room over")
+		}
+		time.Sleep(2 * silence)
+		if m := r.answerAt(workerOf(2), r.takeDatagrams(stun.IsMessage)); m == nil || !m.Contains(wire.AttrDetour) {
+			r.t.Fatalf("the standby was sent %v", m)
+		}
+		r.wantSendingTo(2)
+		r.step(func(time.Duration) {
+			if !r.transport.ice.lost {
+				r.t.Error("the worker is no longer reported as out of reach")
+			}
+		})
+		r.answerAt(workerOf(2), r.takeDatagrams(stun.IsMessage))
+		time.Sleep(beatInterval)
+		if m := r.answerAt(workerOf(1), r.takeDatagrams(stun.IsMessage)); m == nil || m.Contains(stun.AttrUseCandidate) {
+			r.t.Fatalf("the worker was sent %v", m)
+		}
+		r.wantSendingTo(1)
+	})
+}
