@@ -26,7 +26,7 @@ One run each, on a shared machine, with a round trip of 70 ms.
 | Run | Before | After |
 | --- | --- | --- |
 | Three drains of 20 HD rooms between network namespaces: the longest gap of each | 0.41, 0.41 and 0.57 s, with 4 timeouts | 0.11, 0.12 and 0.12 s, with none |
-| `scenarios/regions.yaml`: gap p99 of three losses | | 667 to 800 ms |
+| `scenarios/regions.yaml`: gap p99 of three losses | | 667 to 800 ms. In a second run beside other tests, 934 ms pooled and 1,457 at worst |
 
 ## Not done
 
