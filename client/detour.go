@@ -21,7 +21,9 @@ func (i *ice) detours(now time.Duration) (addresses []netip.AddrPort) {
 	}
 	hasRelay := !c.cfg.UDPOnly && len(c.session.route.GetRelayAddresses()) > 0
 	ownNetworkWorks := c.signal.conn == nil || i.overtaken()
-	if hasRelay || !ownNetworkWorks || !t.standby.paired || i.tries == 0 || !t.fallback.pathLost(i, now) {
+	// A worker that has lost all of its clients is replaced before that, and detours would only be in the way.
+	lost := now-i.asking >= probeAfter && t.fallback.pathLost(i, now)
+	if hasRelay || !ownNetworkWorks || !t.standby.paired || !lost {
 		return addresses
 	}
 	for _, to := range t.standby.candidates {
