@@ -1,4 +1,4 @@
-# 2512: a crash in a store outage was billed for the whole outage (partly open)
+# 2512: a crash in a store outage was billed for the whole outage
 
 **Found by** a model that compared summaries with what a client's socket had counted. She got 345 kB, and was billed 1,088 kB, when her worker was killed one second into an outage of 15 s.
 
@@ -9,5 +9,5 @@ A worker that forwarded through most of the outage is then counted too low, whic
 
 **Test.** `TestAWorkerThatDiesInAnOutageIsNotBilledForIt` failed without the fix.
 
-**Still open.** The finder's scene was right afterwards when all three nodes were killed. It was still wrong, 4 times of 4, when the leader and a follower were paused for 16 s, and the worker was killed after the first second.
-That leader wakes in the same term, finds the worker's links closed, and counts no silence. She got about 350 kB, and was billed about 1,080. The estimate should also end where the leader itself stopped running.
+**What that missed.** The finder's scene was right afterwards when all three nodes were killed. It was still wrong, 4 times of 4, when the leader and a follower were paused for 16 s, and the worker was killed after the first second.
+That leader wakes in the same term, finds the worker's links closed, and counts no silence. She got about 350 kB, and was billed about 1,080. A gap of over a second between its rounds now counts as an outage too, and the test has that case.

@@ -92,8 +92,12 @@ func (r *round) silenceOf(worker *logpb.Worker) time.Duration {
 	return 0
 }
 
-// staleHeartbeats is for how long a new leader may still read what a worker sent during the outage before its term.
-const staleHeartbeats = time.Second
+const (
+	// standstill is a gap between rounds which shows that the leader was paused, or had no quorum.
+	standstill = time.Second
+	// staleHeartbeats is for how long after an outage a leader may still read what a worker sent during it.
+	staleHeartbeats = time.Second
+)
 
 // claim adds a move to the batch. Its new owner has the log through loaded already.
 func (t *Term) claim(move placement.Move, loaded uint64) {
@@ -104,10 +108,10 @@ func (t *Term) claim(move placement.Move, loaded uint64) {
 	claim := &logpb.Claim{Owner: move.To, Cause: move.Cause, Crashes: move.Crashes, History: t.cfg.History}
 	claim.NoMeeting, claim.Admitted = move.Cause == logpb.Claim_CAUSE_CREATED, move.Why == placement.WhyCreated
 	if move.Cause == logpb.Claim_CAUSE_FAILED {
-		silence, led := r.silenceOf(t.pendingBatch.Holder(move.Room).GetOwner()), t.now.Sub(t.began)
+		silence, led := r.silenceOf(t.pendingBatch.Holder(move.Room).GetOwner()), t.now.Sub(t.woke)
 		claim.SilenceUs = uint64(silence.Microseconds())
-		if silence > 0 && led < silence+staleHeartbeats {
-			claim.OutageUs = uint64((led + t.cfg.Outage).Microseconds())
+		if t.outage > 0 && led < silence+staleHeartbeats {
+			claim.OutageUs = uint64((led + t.outage).Microseconds())
 		}
 	}
 	r.Moves, r.loaded, r.Claims = append(r.Moves, move), append(r.loaded, loaded), append(r.Claims, t.pendingBatch.PutClaim(move.Room, claim))

@@ -42,11 +42,19 @@ func TestAShardThatKeptItsDisksTakesOnlySettingsThatAreNewerThanItsOwn(t *testin
 }
 
 func TestAWorkerThatDiesInAnOutageIsNotBilledForIt(t *testing.T) {
+	t.Run("under a new leader", func(t *testing.T) { billAfterOutage(t, true) })
+	t.Run("under one that stood still", func(t *testing.T) { billAfterOutage(t, false) })
+}
+
+func billAfterOutage(t *testing.T, newTerm bool) {
 	s, workers := withStandby(t)
 	s.startMeeting(workers[0])
 	began := s.now
+	s.conclude()
 	s.now = s.now.Add(time.Hour)
-	s.term = New(s.now, s.table, Config{Retention: time.Minute, Outage: time.Hour})
+	if newTerm {
+		s.term = New(s.now, s.table, Config{Retention: time.Minute, Outage: time.Hour})
+	}
 	s.term.Begin(s.now, s.now.UnixMicro())
 	for led := time.Second; s.table.Room("r").Claim.GetEpoch() == 1; led += s.step {
 		if led > time.Minute {

@@ -54,7 +54,10 @@ type Term struct {
 	cfg          Config
 	table        *roomlog.Table
 	pendingBatch *roomlog.PendingBatch
-	began, now   time.Time
+	now          time.Time
+	// woke is when the term began, or went on after it had stood still. Outage is how long the shard had been down by then.
+	woke   time.Time
+	outage time.Duration
 
 	directory directory
 	workers   subscribers
@@ -140,7 +143,8 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 		directory:    newDirectory(table, queue, cfg.History),
 		Placer:       placement.New(now, table, cfg.Outage),
 		cfg:          cfg,
-		began:        now,
+		woke:         now,
+		outage:       cfg.Outage,
 		table:        table,
 		pendingBatch: pendingBatch,
 		refusals:     refusals{inherited: table.Header().Refused},
@@ -177,6 +181,9 @@ func (t *Term) AwaitsEmptyPipeline() bool { return t.pendingBatch.Blocked() }
 
 // Begin starts a round. Clock is the shard's clock.
 func (t *Term) Begin(now time.Time, clock int64) {
+	if gap := now.Sub(t.now); !t.now.IsZero() && gap > standstill {
+		t.woke, t.outage = now, gap
+	}
 	t.now = now
 	t.pendingBatch.Begin(clock)
 	t.releaseFull()
