@@ -29,6 +29,7 @@ The slow one still gives a starved worker's rooms to workers that are as starved
 
 **`wrong_media`.** Every example that we read came in the first epoch: a frame that was 1.1 to 1.6 s old, of a track that had not been due to that viewer for a second. So we take it for frames that waited in a starved worker past an unsubscription or a mute.
 
-**The dropped calls** have not been traced.
+**The dropped calls** have not been traced. Six more runs, which would have printed the reason, dropped none. They had one to five verdicts each, and five had `wrong_media`.
+In the sixth a worker exited with status 2 and a dump of its goroutines, with no line of a panic. That fits the watchdog in `actor`, which may take a starved process for a stuck one, but we did not see its reason.
 
 **No marked test.** With 600 people on four cores, and a share of 25%, none of the three showed.
