@@ -1,6 +1,7 @@
 package media_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/feedback"
+	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -392,5 +394,19 @@ func TestLoggedNumbersServeOnlyOneCrash(t *testing.T) {
 		if step := pictureStep(last, next); last.CSRC[0] != 2 || step <= 0 {
 			t.Errorf("%s: the picture id stepped by %d from epoch %d to %d", name, step, last.CSRC[0], next.CSRC[0])
 		}
+	}
+}
+
+// Nobody asks for what lies before a jump.
+func TestALossyViewerGetsAScreensFirstResumedPacketTwice(t *testing.T) {
+	p, viewer := audience(t, resumes)
+	p.tracks[1].Source = signalpb.Source_SOURCE_SCREEN
+	viewer.logged.Progress.Slots[index.FirstVideo].Mapping.Lossy = true
+	before := len(viewer.from(p.camera))
+	p.outlive(100 * ms)
+	p.run(100 * ms)
+	first, repairs := viewer.from(p.camera)[before], viewer.got[index.InitialSSRC(index.FirstVideo)+1]
+	if repairs == nil || !slices.ContainsFunc(repairs.ordered(), func(again *rtp.Packet) bool { return bytes.Equal(again.Payload[2:], first.Payload) }) {
+		t.Error("it came only once")
 	}
 }

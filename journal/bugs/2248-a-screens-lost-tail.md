@@ -11,8 +11,9 @@ A successor cannot repair it, so the viewer needs a keyframe. She found that out
 | The Go client asks after 200 ms, even if no packet follows, as the SDK already did | 2,753 for the first kill, so no gain alone |
 | A viewer who loses packets gets the end of each frame twice | 2,011; 1,562; 2,294 |
 | The worker asks the presenter for the next packet, once she has been silent for 60 ms in the midst of a frame | 1,471; 2,523; 1,466 |
+| A trace showed lone viewers who had lost the first packet after the jump, which nobody asks for. It now goes twice to a lossy viewer | 1,098 to 1,974 in 15 runs, and 2,105, 2,155 and 2,368 in three |
 
-A run has three kills, and was made on four cores of a busy machine. **The bug is narrowed, and still open:** about one run in three is still over 2 s, and those were not traced.
+A run has three kills, and was made on four cores of a busy machine. **The bug is narrowed, and still open:** about one run in six is still over 2 s, where all of b198e301's four were. Those were not traced. Under load, the same runs show [bug 2392](2392-screens-stop-at-a-drain-under-load.md).
 One loss on a presenter's uplink reaches nine viewers, which is over 1% of a kill's people.
 
 **Tried and left out.** Fetching a screen from 900 ms before the crash, in place of 400, gave 1,446, 2,114 and 1,462 ms. That is no clear gain, and it widens what can be replayed. Sending a screen's request for a keyframe twice, since a lost one is repeated only after a second, gave 1,417, 1,511, 2,406 and 2,384.
@@ -21,4 +22,4 @@ One loss on a presenter's uplink reaches nine viewers, which is over 1% of a kil
 
 **Cost.** One packet for each frame, toward lossy viewers. A presenter whose pacer pauses within a frame gets a NACK for a packet that she has yet to send, and ignores it.
 
-**Tests.** `TestAResumedFrameThatCannotBeDecodedBringsARequestThoughNoPacketFollows`, `TestOnlyALossyViewerGetsTheEndOfAScreensFrameTwice` and `TestTheLostEndOfAScreensFrameIsAskedFor`.
+**Tests.** `TestALossyViewerGetsAScreensFirstResumedPacketTwice`, `TestAResumedFrameThatCannotBeDecodedBringsARequestThoughNoPacketFollows`, `TestOnlyALossyViewerGetsTheEndOfAScreensFrameTwice` and `TestTheLostEndOfAScreensFrameIsAskedFor`.

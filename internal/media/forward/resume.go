@@ -45,6 +45,8 @@ type resumption struct {
 	// on under the old numbers. Meanwhile floor and slot.picture are above any that the viewer can have had.
 	pending, resumed bool
 	floor            uint32
+	// wasLossy says that the viewer of resumed video was losing packets before the crash.
+	wasLossy bool
 	// thinned says that frames have been dropped since the last keyframe, whose Tag no longer tells the numbers.
 	thinned bool
 }
@@ -175,7 +177,7 @@ func (s *slot) resumeVideo(now time.Duration) (waits bool) {
 	}
 	s.resume(g, first, now)
 	// A browser asks for a keyframe at any long jump. As if one had just been sent, that request is not heeded.
-	s.keyAt = now
+	s.keyAt, s.wasLossy = now, from.lossy
 	// Feedback cannot wait for the end of a screen's large frame, so its publisher may have forgotten the start.
 	s.stuck = doubtful || t.screen() && !first.info.Start
 	return false

@@ -102,10 +102,14 @@ func (l *layer) askForTail(now time.Duration) {
 	m.out.sendControl(feedback.AppendNackRange(m.out.path.Buffer(), 0, l.in.ssrc, uint16(l.next), 1))
 }
 
-// doubleTail sends the end of a screen's frame twice to a viewer who loses packets. Nothing else may follow for a second,
-// and a crash in that time would cost her a keyframe.
-func (s *slot) doubleTail(l *layer, p *Packet, now time.Duration) {
-	if l.track.screen() && p.Marker && p.Index+1 == l.next && s.open && s.member.downlink.needsRedundancy(now) {
+// doubleEdges sends a screen's packet twice to a viewer who loses some, if no hole would show its loss. That is the end of a frame,
+// which nothing may follow for a second, and the first packet after a crash's jump. Either loss could cost her a keyframe.
+func (s *slot) doubleEdges(l *layer, p *Packet, now time.Duration) {
+	if !l.track.screen() || !s.open {
+		return
+	}
+	lossy := s.member.downlink.needsRedundancy(now) || s.resumed && s.wasLossy
+	if edge := p.Marker && p.Index+1 == l.next || s.resumed && s.packets == 1; edge && lossy {
 		s.resend(uint16(s.indexes.Media().Next()-1), now)
 	}
 }

@@ -191,7 +191,7 @@ func (s *slot) catchUp(l, want *layer, before, now time.Duration) {
 			}
 			*left--
 			s.advance(p, now)
-			s.doubleTail(l, p, now)
+			s.doubleEdges(l, p, now)
 			if p.Marker && before == forever && l.yields(p) {
 				return
 			}
