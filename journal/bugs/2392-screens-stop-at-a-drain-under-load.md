@@ -14,6 +14,7 @@
 | With neither | 2 of 3 |
 | With neither, and no packet sent twice | 2 of 6 |
 
-**The cause is not known.** It is probably a regression after ae7788fa, and none of those three changes explains it alone. Each build ran under its own simulator, whose checkers changed meanwhile, and the load varied.
+**The cause is not known.** It is a regression in the servers after ae7788fa, and none of those three changes explains it alone.
+Those rows ran each under its own simulator. So we crossed them, and leave out one void run of each: the new servers had such gaps in 2 of 2 runs under the old simulator, and both older builds in 0 of 2 under the new one.
 
 **Next.** Bisect from ae7788fa under one simulator, with `--servers`, and three runs at once for the load.
