@@ -2385,6 +2385,8 @@ type Credentials struct {
 	EditableAttributes bool `protobuf:"varint,180,opt,name=editable_attributes,json=editableAttributes,proto3" json:"editable_attributes,omitempty"`
 	// For a hidden participant: the identity has been admitted to the meeting, or has been in it visibly.
 	Admitted bool `protobuf:"varint,230,opt,name=admitted,proto3" json:"admitted,omitempty"`
+	// Only version 5 sets this and reads it, as it may again after a rollback.
+	WantedUs int64 `protobuf:"varint,236,opt,name=wanted_us,json=wantedUs,proto3" json:"wanted_us,omitempty"`
 	// The id of the pass that began this stay, or the first of the stays that it continues, or 0.
 	Pass          uint64 `protobuf:"fixed64,700,opt,name=pass,proto3" json:"pass,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2517,6 +2519,13 @@ func (x *Credentials) GetAdmitted() bool {
 		return x.Admitted
 	}
 	return false
+}
+
+func (x *Credentials) GetWantedUs() int64 {
+	if x != nil {
+		return x.WantedUs
+	}
+	return 0
 }
 
 func (x *Credentials) GetPass() uint64 {
@@ -2862,7 +2871,9 @@ type Exit struct {
 	// 0 for a guest, and once the meeting has ended.
 	Participant uint32 `protobuf:"varint,2,opt,name=participant,proto3" json:"participant,omitempty"`
 	// For a guest, in microseconds since 1970. It is 0 once her time to come back has lapsed.
-	TimeUs        int64 `protobuf:"varint,3,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	TimeUs int64 `protobuf:"varint,3,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// For a stay: as in its Credentials.
+	WantedUs      int64 `protobuf:"varint,4,opt,name=wanted_us,json=wantedUs,proto3" json:"wanted_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2914,6 +2925,13 @@ func (x *Exit) GetParticipant() uint32 {
 func (x *Exit) GetTimeUs() int64 {
 	if x != nil {
 		return x.TimeUs
+	}
+	return 0
+}
+
+func (x *Exit) GetWantedUs() int64 {
+	if x != nil {
+		return x.WantedUs
 	}
 	return 0
 }
@@ -5268,7 +5286,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"rtcp_block\x18\x05 \x01(\rR\trtcpBlock\x12\x14\n" +
 	"\x05guard\x18\x06 \x01(\rR\x05guard\x12\x1f\n" +
 	"\vfirst_index\x18\a \x01(\rR\n" +
-	"firstIndex\"\xaf\x04\n" +
+	"firstIndex\"\xc5\x04\n" +
 	"\vCredentials\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12.\n" +
@@ -5287,8 +5305,9 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"datesJoins\x121\n" +
 	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideR\boverride\x120\n" +
 	"\x13editable_attributes\x18\xb4\x01 \x01(\bR\x12editableAttributes\x12\x1b\n" +
-	"\badmitted\x18\xe6\x01 \x01(\bR\badmitted\x12\x13\n" +
-	"\x04pass\x18\xbc\x05 \x01(\x06R\x04passJ\x06\b\xec\x01\x10\xed\x01\"\x8a\x03\n" +
+	"\badmitted\x18\xe6\x01 \x01(\bR\badmitted\x12\x1c\n" +
+	"\twanted_us\x18\xec\x01 \x01(\x03R\bwantedUs\x12\x13\n" +
+	"\x04pass\x18\xbc\x05 \x01(\x06R\x04pass\"\x8a\x03\n" +
 	"\bOverride\x12.\n" +
 	"\x06signed\x18\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06signed\x124\n" +
 	"\x06change\x18\x02 \x01(\v2\x1c.lantern.signal.GrantsChangeR\x06change\x12\x17\n" +
@@ -5328,11 +5347,12 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x1a\n" +
 	"\bunplaced\x182 \x01(\bR\bunplaced\x12/\n" +
-	"\x06grants\x18\xe6\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\"c\n" +
+	"\x06grants\x18\xe6\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\"z\n" +
 	"\x04Exit\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\rR\vparticipant\x12\x17\n" +
-	"\atime_us\x18\x03 \x01(\x03R\x06timeUsJ\x04\b\x04\x10\x05\"Y\n" +
+	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\x12\x1b\n" +
+	"\twanted_us\x18\x04 \x01(\x03R\bwantedUs\"Y\n" +
 	"\x04Keys\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\x12\x17\n" +

@@ -11,7 +11,7 @@ import (
 
 func (e *Entrance) noteStayExit(m *logpb.Member) {
 	if who := m.Participant; !who.GetGrants().GetHidden() {
-		exit := &logpb.Exit{Identity: who.GetIdentity(), Participant: who.GetId()}
+		exit := &logpb.Exit{Identity: who.GetIdentity(), Participant: who.GetId(), WantedUs: m.Credentials.GetWantedUs()}
 		e.stayExits = slice.Newest(append(e.stayExits, exit), rememberedDepartures)
 	}
 }

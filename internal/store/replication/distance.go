@@ -17,8 +17,10 @@ const (
 	// sampleLife is how long a peer that has fallen silent still counts toward the round trip.
 	sampleLife = 2 * time.Second
 	// leastContact is how long a leader counts a silent follower at least, before Raft's own wait begins.
-	// Together they outlast the pause in answers when a round trip leaps to 400 ms.
+	// Together with tickSlack they outlast the pause in answers when a round trip leaps to 400 ms.
 	leastContact = 250 * time.Millisecond
+	// tickSlack allows for the ticks that a heartbeat and an excuse each wait for.
+	tickSlack = 3 * tickEvery
 )
 
 // roundTrips has the times that peers took to echo their last two keepalives.
@@ -77,7 +79,7 @@ func (n *Node) contactLasts() time.Duration { return max(leastContact, 2*n.Round
 // excuseFollowers tells a leader's Raft that those whose answers may be on their way are active. No read relies on that.
 func (n *Node) excuseFollowers(r *raft.RawNode) {
 	for peer, at := range n.answered {
-		if silence := time.Since(at); silence > 3*tickEvery && silence < n.contactLasts() { //mutant:excuse-followers
+		if silence := time.Since(at); silence > 3*tickEvery && silence < n.contactLasts()+tickSlack { //mutant:excuse-followers
 			_ = r.Step(&raftpb.Message{Type: new(raftpb.MsgHeartbeatResp), From: &peer, To: &n.id, Term: new(n.term)})
 		}
 	}
