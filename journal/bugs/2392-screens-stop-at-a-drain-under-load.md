@@ -14,7 +14,19 @@
 | With neither | 2 of 3 |
 | With neither, and no packet sent twice | 2 of 6 |
 
-**The cause is not known.** It is a regression in the servers after ae7788fa, and none of those three changes explains it alone.
+**It looked like a regression** in the servers after ae7788fa, though none of those three changes explains it alone.
 Those rows ran each under its own simulator. So we crossed them, and leave out one void run of each: the new servers had such gaps in 2 of 2 runs under the old simulator, and both older builds in 0 of 2 under the new one.
 
-**Next.** Bisect from ae7788fa under one simulator, with `--servers`, and three runs at once for the load.
+**What a bisection showed.** We played three runs at once on each four cores, under one simulator, and counted the runs with such a wait for a keyframe.
+
+| Scenario | Build | Runs with one |
+| --- | --- | --- |
+| As it is | Before 6ef0eac8, or with its spreading of rooms switched off | 0 of 12 |
+| | From 6ef0eac8 on | 9 of 21 |
+| | With spreading put off until 5 s after a takeover, which we did not keep | 4 of 15 |
+| With drains in place of its kills | b198e301 | 9 of 12 |
+| | 6acc2bbb | 8 of 12 |
+
+So drains are no worse than they were. Spreading has added drains to this scenario, which had none. The last two rows count any wait for a keyframe that broke a limit.
+
+**Still open.** Why a drain costs a screen its keyframe, with 2% loss and too little CPU, is not traced.

@@ -389,7 +389,7 @@ type Worker struct {
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	// Unused. Stored claims of versions 3 to 5 have it.
 	SharesLinks bool `protobuf:"varint,4,opt,name=shares_links,json=sharesLinks,proto3" json:"shares_links,omitempty"`
-	// Where clients send it media. Set only where it is named as a room's standby.
+	// Where clients send it media. Set where it is named as a room's owner or standby.
 	MediaAddresses []string `protobuf:"bytes,5,rep,name=media_addresses,json=mediaAddresses,proto3" json:"media_addresses,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
