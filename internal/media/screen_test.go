@@ -368,3 +368,47 @@ func TestTheRepairsOfAWholePageAreSpreadOverSomeTicks(t *testing.T) {
 		t.Errorf("%d packets of %d came again in 150 ms", got, packets)
 	}
 }
+
+func TestAScreensPacketThatIsMissingAtADrainIsStillRepaired(t *testing.T) {
+	s := newStudio(t)
+	presenter, viewer := s.join(0), s.join(0)
+	screen := presenter.publishFrom(signalpb.Source_SOURCE_SCREEN, vp8Camera)
+	viewer.watch(0, screen)
+	screen.send(screen.frame(s.ticks(90), 1, true))
+	s.wait(900 * ms)
+	header := rtp.Header{Timestamp: s.ticks(90)}
+	screen.send(screen.next(header, vp8Packet(true, false, 2, 0, 100)))
+	screen.index++
+	screen.send(screen.next(rtp.Header{Timestamp: header.Timestamp, Marker: true}, vp8Packet(false, false, 2, 0, 100)))
+	s.wait(10 * ms)
+	s.drain()
+	var asked []uint16
+	presenter.onControl = func(p feedback.Packet) { asked = slices.AppendSeq(asked, p.Nacked()) }
+	s.wait(20 * ms)
+	if !slices.Equal(asked, []uint16{3}) {
+		t.Fatalf("the successor asked for %v", asked)
+	}
+	repairs := &feed{guest: presenter, ssrc: screen.ssrc + 1, payloadType: vp8RTX}
+	presenter.send(repairs.next(header, append([]byte{0, 3}, vp8Packet(false, false, 2, 0, 100)...)))
+	if got := viewer.got[index.InitialSSRC(index.FirstVideo)+1]; got == nil || len(got.ordered()) != 1 {
+		t.Errorf("the viewer got the repairs %v", got)
+	}
+}
+
+func TestDrainsCostALossyScreenNoKeyframe(t *testing.T) {
+	linktest.EachSeed(t, seeds, func(t *testing.T, seed uint64) {
+		c := newCall(seed)
+		scrolling := func(now time.Duration, _ bool) int { return min(pages(now, true), 24_000) }
+		v, presenter := c.join(0.02), shareScreen(c, scrolling)
+		presenter.up.Loss = 0.02
+		v.watch(0, presenter, 0)
+		c.run(3 * time.Second)
+		for drain := range 8 {
+			c.handOff(true)
+			c.run(1330 * ms)
+			if presenter.keyframes > 0 {
+				t.Fatalf("drain %d cost a keyframe", drain)
+			}
+		}
+	})
+}

@@ -1,4 +1,4 @@
-# 2392. Screens stop at a drain on a crowded machine (open)
+# 2392. Lossy screens stopped at a drain
 
 **Found by** a model that played the scenario of [bug 2248](2248-a-screens-lost-tail.md) on four cores, with a load average of 30 to 50.
 
@@ -29,4 +29,9 @@ Those rows ran each under its own simulator. So we crossed them, and leave out o
 
 So drains are no worse than they were. Spreading has added drains to this scenario, which had none. The last two rows count any wait for a keyframe that broke a limit.
 
-**Still open.** Why a drain costs a screen its keyframe, with 2% loss and too little CPU, is not traced.
+**Cause.** Load had little to do with it. A screen's handoff state ended at its newest hole, because the rule for stale packets took a missing one for an old one.
+The successor then neither asked for that packet nor took its repair, and had none of the earlier ones, which viewers ask for again after a drain. So one unrepaired loss on the presenter's uplink cost the whole room a keyframe. A busy machine only keeps holes open for longer.
+
+**Fix.** A hole is not stale, as it already was not for cameras.
+
+**Tests.** `TestDrainsCostALossyScreenNoKeyframe` failed in 155 of 200 seeds before, and in none of 400 since. `TestAScreensPacketThatIsMissingAtADrainIsStillRepaired` has the single case.

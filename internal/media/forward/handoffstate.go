@@ -305,12 +305,16 @@ func (l *layer) stale(index uint64, now time.Duration) bool {
 	if len(l.cache) == 0 {
 		return false
 	}
-	p := &l.cache[index&uint64(len(l.cache)-1)]
-	if l.track.screen() {
+	switch p := &l.cache[index&uint64(len(l.cache)-1)]; {
+	case p.Index != index:
+		// A hole may yet be repaired.
+		return p.Index > index || l.track.screen() && index < l.oldest
+	case l.track.screen():
 		// A viewer on a thin link may have yet to be sent it.
-		return p.Index != index || now-p.Captured >= 2*maxScreenLag && index < l.key
+		return now-p.Captured >= 2*maxScreenLag && index < l.key
+	default:
+		return now-p.Captured >= handoffStateHistory
 	}
-	return p.Index > index || p.Index == index && now-p.Captured >= handoffStateHistory
 }
 
 // give holds only what may be needed: the packets that may still be asked for
@@ -392,7 +396,8 @@ func (l *layer) importState(state *clusterpb.LayerState, now time.Duration) {
 	}
 	l.parameterSets.Restore(state.ParameterSets)
 	for i := state.First; i < state.Next; i++ {
-		if l.at(i) != nil {
+		// A screen's holes end with its next keyframe.
+		if l.at(i) != nil && (i >= l.key || !t.screen()) {
 			l.first = min(l.first, i)
 			l.losses.Observe(i, now)
 		}
