@@ -269,9 +269,8 @@ var timed = []judge.Check{
 func TestTheJudgeCatchesDoctoredRecords(t *testing.T) {
 	dir := t.TempDir()
 	o := options{Lantern: build(t), Seed: 1, People: 8, Meetings: 1, Plays: []string{"kill-worker", "drain-worker", "lose-quorum"}}
-	truth, err := o.perform(t.Context(), t.TempDir())
-	must(t, err)
-	truth.Lags, truth.SlowSyncs = nil, nil
+	truth := perform(t, o)
+	truth.Lags, truth.SlowSyncs, truth.Standstills = nil, nil, nil
 	path := filepath.Join(dir, "record")
 	must(t, truth.Save(path))
 	before := judge.Judge(truth)
@@ -322,6 +321,28 @@ func TestTheJudgeCatchesDoctoredRecords(t *testing.T) {
 			}
 		}
 	})
+	t.Run("one core's standstill puts a gap in doubt, and those of several cores do not add up", func(t *testing.T) {
+		for stood, broken := range map[time.Duration]bool{250 * ms: false, 25 * ms: true} {
+			d := copyOfTruth(t)
+			d.silence(d.calm(), 300*ms)
+			for from := d.calm(); from < d.calm()+250*ms; from += stood {
+				d.Standstills = append(d.Standstills, []record.Span{{From: from, To: from + stood}})
+			}
+			after := judge.Judge(d.Record)
+			if len(added(after, judge.Bystander)) == 0 || breaks(after, judge.Bystander) != broken {
+				t.Errorf("standstills of %v gave %v", stood, after.Findings)
+			}
+		}
+	})
+}
+
+func perform(t *testing.T, o options) *record.Record {
+	servers, err := o.start(t.Context())
+	must(t, err)
+	defer servers.Close()
+	r, err := o.perform(t.Context(), servers)
+	must(t, err)
+	return r
 }
 
 func build(t *testing.T) string {

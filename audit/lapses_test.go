@@ -10,8 +10,7 @@ import (
 // The sleeper takes over 30 s, and is left to `make audit`.
 func TestLapsesChangeNoOutcome(t *testing.T) {
 	o := options{Lantern: build(t), Seed: 1, People: 4, Lapses: true, Plays: []string{"kill-gateway", "kill-worker"}}
-	r, err := o.perform(t.Context(), t.TempDir())
-	must(t, err)
+	r := perform(t, o)
 	for _, breach := range r.Breaches {
 		t.Error(breach.Text)
 	}

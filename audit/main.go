@@ -17,9 +17,11 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/lanternwork/lantern/audit/cluster"
+	"github.com/lanternwork/lantern/audit/growth"
 	"github.com/lanternwork/lantern/audit/judge"
 	"github.com/lanternwork/lantern/audit/record"
+	"github.com/lanternwork/lantern/audit/site"
+	"github.com/lanternwork/lantern/internal/cluster"
 )
 
 type options struct {
@@ -73,25 +75,56 @@ func (o options) run(ctx context.Context) (int, error) {
 	for o.Seed == 0 {
 		o.Seed = uint64(rand.Uint32())
 	}
-	dir, err := os.MkdirTemp("", "lantern-audit-")
+	servers, err := o.start(ctx)
 	if err != nil {
 		return aborted, err
 	}
-	log.Printf("seed %d; the servers' logs are in %s", o.Seed, dir)
+	defer servers.Close()
+	log.Printf("seed %d; the servers' logs are in %s", o.Seed, servers.Logs())
+	audit := o.play
 	if o.Growth {
-		return o.grow(ctx, dir)
+		audit = o.grow
 	}
-	r, err := o.perform(ctx, dir)
+	status, err := audit(ctx, servers)
+	if err != nil || status != passed || o.Keep {
+		log.Print("keeping ", servers.KeepLogs())
+	}
+	return status, err
+}
+
+func (o options) start(ctx context.Context) (*site.Site, error) {
+	var hosts *cluster.Namespaces
+	if o.Hosts {
+		hosts = site.Hosts(o.Inside)
+	}
+	return site.Start(ctx, o.Lantern, hosts)
+}
+
+// play performs and judges the plays, and returns the exit status.
+func (o options) play(ctx context.Context, servers *site.Site) (int, error) {
+	r, err := o.perform(ctx, servers)
 	if err != nil {
 		return aborted, err
 	}
 	status := report(r)
 	if status == passed && !o.Keep {
-		return status, os.RemoveAll(dir)
+		return status, nil
 	}
-	path := filepath.Join(dir, "record")
-	log.Print("keeping ", path)
-	return status, r.Save(path)
+	return status, r.Save(filepath.Join(servers.Logs(), "record"))
+}
+
+// grow adds shards, and returns the exit status.
+func (o options) grow(ctx context.Context, servers *site.Site) (int, error) {
+	held, err := growth.Run(ctx, servers, o.Seed)
+	if err != nil {
+		return aborted, err
+	}
+	if !held {
+		fmt.Printf("\nBROKEN (seed %d)\n", o.Seed)
+		return broken, nil
+	}
+	fmt.Printf("\nPASSED (seed %d)\n", o.Seed)
+	return passed, nil
 }
 
 func report(r *record.Record) int {
@@ -113,7 +146,7 @@ func runOnHosts(ctx context.Context) (status int, err error) {
 	if err != nil {
 		return aborted, err
 	}
-	hosts := &cluster.Hosts{Prefix: fmt.Sprintf("audit%d-", os.Getpid())}
+	hosts := site.Hosts(fmt.Sprintf("audit%d-", os.Getpid()))
 	defer func() { err = errors.Join(err, hosts.Remove()) }()
 	if err := hosts.Create(); err != nil {
 		return aborted, err

@@ -4,50 +4,40 @@ package main
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"log"
-	mathrand "math/rand/v2"
-	"net"
+	"math/rand/v2"
 	"net/http"
-	"net/netip"
 	"os"
-	"strings"
+	"path/filepath"
 	"sync"
 	"time"
 
-	"github.com/lanternwork/lantern/audit/cluster"
 	"github.com/lanternwork/lantern/audit/crowd"
 	"github.com/lanternwork/lantern/audit/faults"
 	"github.com/lanternwork/lantern/audit/record"
-	"github.com/lanternwork/lantern/token"
+	"github.com/lanternwork/lantern/audit/site"
+	"github.com/lanternwork/lantern/internal/sim/standstill"
 )
 
 // calm is how long the calls run undisturbed before the first fault and after the last request.
 const calm = 3 * time.Second
 
-// perform starts a cluster under dir, fills it, fails it, and returns the record.
-func (o options) perform(ctx context.Context, dir string) (*record.Record, error) {
-	recorder, secret := record.NewRecorder(), rand.Text()
-	servers, key, err := o.start(ctx, dir, secret, recorder)
-	defer servers.Stop()
-	if err != nil {
+// perform fills a cluster, fails it, and returns the record.
+func (o options) perform(ctx context.Context, servers *site.Site) (*record.Record, error) {
+	recorder := servers.Recorder
+	if _, err := standstill.Cores(); err != nil {
 		return nil, err
 	}
-	local := netip.MustParseAddrPort(servers.Address(cluster.Clients, cluster.WebhookPort))
-	people := &crowd.Crowd{Recorder: recorder, Gateways: servers.Gateways(), Key: key, Local: local.Addr(), HD: o.HD}
-	listener, err := net.Listen("tcp", local.String())
-	if err != nil {
-		return nil, err
-	}
+	people := &crowd.Crowd{Recorder: recorder, Gateways: servers.GatewayURLs(), Key: servers.TokenKey, Local: servers.ClientsIP, HD: o.HD}
 	webhooks := &http.Server{Handler: people}
-	go func() { _ = webhooks.Serve(listener) }() // It ends with Shutdown or Close.
+	go func() { _ = webhooks.Serve(servers.Webhooks) }() // It ends with Shutdown or Close.
 	defer webhooks.Close()
 
-	random := mathrand.New(mathrand.NewPCG(o.Seed, 0))
+	random := rand.New(rand.NewPCG(o.Seed, 0))
 	sizes := crowd.Sizes(random, o.People)
 	log.Print("rooms of ", sizes)
-	injector := &faults.Injector{Cluster: servers, Crowd: people, Recorder: recorder, Random: random, Rooms: len(sizes)}
+	injector := &faults.Injector{Cluster: servers.Cluster, Hosts: servers.Hosts, Crowd: people, Recorder: recorder, Random: random, Rooms: len(sizes)}
 	if err := injector.SaveDisks(); err != nil {
 		return nil, err
 	}
@@ -55,7 +45,7 @@ func (o options) perform(ctx context.Context, dir string) (*record.Record, error
 	calls, hangUp := context.WithCancel(ctx)
 	busy, quieten := context.WithCancel(calls)
 	var watcher sync.WaitGroup
-	watcher.Go(func() { watchDisk(calls, recorder, servers.Path("sync")) })
+	watcher.Go(func() { watchDisk(calls, recorder, filepath.Join(servers.Logs(), "sync")) })
 	people.Start(calls, busy, random, sizes)
 	time.Sleep(calm)
 	people.StartApp(busy, len(sizes))
@@ -63,10 +53,10 @@ func (o options) perform(ctx context.Context, dir string) (*record.Record, error
 	if o.Lapses {
 		people.StartLapses(busy)
 	}
-	err = injector.Run(ctx, o.Plays)
+	err := injector.Run(ctx, o.Plays)
 	quieten()
 	time.Sleep(calm)
-	recorder.Update(func(r *record.Record) { r.Seed, r.WebhookSecret, r.End = o.Seed, secret, recorder.Now() })
+	recorder.Update(func(r *record.Record) { r.Seed, r.WebhookSecret, r.End = o.Seed, servers.WebhookSecret, recorder.Now() })
 	hangUp()
 	people.Wait()
 	watcher.Wait()
@@ -75,7 +65,7 @@ func (o options) perform(ctx context.Context, dir string) (*record.Record, error
 	deadline, cancel := context.WithTimeout(ctx, 15*time.Second)
 	defer cancel()
 	for room := range sizes {
-		cluster.Await(deadline, 5*time.Second, func() bool { return people.ReadBack(ctx, crowd.RoomName(room)) })
+		crowd.Await(deadline, 5*time.Second, func() bool { return people.ReadBack(ctx, crowd.RoomName(room)) })
 	}
 	// After a storm, webhooks may be tried as much as 10 s apart.
 	var stormed record.Time
@@ -85,33 +75,22 @@ func (o options) perform(ctx context.Context, dir string) (*record.Record, error
 		}
 	})
 	time.Sleep(stormed - recorder.Now())
-	servers.Stop()
-	return recorder.Finish(), errors.Join(err, webhooks.Shutdown(ctx))
+	servers.KillAll()
+	err = errors.Join(err, webhooks.Shutdown(ctx), noteStandstills(recorder))
+	return recorder.Finish(), err
 }
 
-// start starts a cluster under dir, and returns it with the key that signs its tokens. Stop it after an error too.
-func (o options) start(ctx context.Context, dir, webhookSecret string, recorder *record.Recorder) (*cluster.Cluster, token.Key, error) {
-	var hosts *cluster.Hosts
-	if o.Hosts {
-		hosts = &cluster.Hosts{Prefix: o.Inside}
-	}
-	servers := cluster.New(o.Lantern, dir, hosts, recorder)
-	if err := errors.Join(os.WriteFile(servers.Path("webhook.secret"), []byte(webhookSecret), 0o600), servers.Start(ctx)); err != nil {
-		return servers, token.Key{}, err
-	}
-	key, err := tokenKey(servers.Path("credentials/admin/token.keys"))
-	return servers, key, err
-}
-
-// tokenKey reads the first key in the file, as an app would.
-func tokenKey(path string) (token.Key, error) {
-	text, err := os.ReadFile(path)
-	for line := range strings.Lines(string(text)) {
-		if fields := strings.Fields(line); len(fields) == 2 && line[0] != '#' {
-			return token.Key{ID: fields[0], Secret: []byte(fields[1])}, nil
+// noteStandstills records what the simulator's controls measured.
+func noteStandstills(recorder *record.Recorder) error {
+	cores, err := standstill.Cores()
+	for _, stops := range cores {
+		var spans []record.Span
+		for _, stop := range stops {
+			spans = append(spans, record.Span{From: recorder.At(stop.From), To: recorder.At(stop.To)})
 		}
+		recorder.Update(func(r *record.Record) { r.Standstills = append(r.Standstills, spans) })
 	}
-	return token.Key{}, errors.Join(err, errors.New(path+" holds no key"))
+	return err
 }
 
 // watchDisk notes when the disk under the store is far slower than the store may assume.

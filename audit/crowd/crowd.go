@@ -156,3 +156,13 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	}
 	return ctx.Err() == nil
 }
+
+// Await polls until done says yes, and reports whether it did so in time.
+func Await(ctx context.Context, limit time.Duration, done func() bool) bool {
+	for deadline := time.Now().Add(limit); ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(25 * time.Millisecond) {
+		if done() {
+			return true
+		}
+	}
+	return false
+}

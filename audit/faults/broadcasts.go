@@ -7,12 +7,11 @@ import (
 	"fmt"
 	"log"
 	"net/http"
-	"syscall"
 	"time"
 
 	"github.com/lanternwork/lantern/audit/broadcast"
-	"github.com/lanternwork/lantern/audit/cluster"
 	"github.com/lanternwork/lantern/audit/record"
+	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/proto/adminpb"
 )
 
@@ -58,7 +57,7 @@ func (a onAir) listen(through string, planned bool, step func()) {
 func (a onAir) strikeOwner(action record.Action) {
 	var room adminpb.Room
 	a.admin(http.MethodGet, "/v1/rooms/"+a.room, &room)
-	owner := a.Cluster.Named(room.Worker)
+	owner := a.Cluster.Process(room.Worker)
 	if owner == nil {
 		a.Recorder.Incident(a.Recorder.Now(), false, "%s has no worker", a.room)
 		return
@@ -81,18 +80,16 @@ func relayedHandoffs(a onAir) {
 	a.listen("its worker's failure", false, func() { a.strikeOwner(pick(a.Injector, record.Kill, record.Pause)) })
 }
 
-// restartRelays sends each relay in turn a signal, and starts it again.
-func restartRelays(signal syscall.Signal) func(onAir) {
+// restartRelays kills or stops each relay in turn, and starts it again.
+func restartRelays(action record.Action) func(onAir) {
 	return func(a onAir) {
-		for _, n := range a.Cluster.Relays {
-			a.listen(fmt.Sprintf("a restart of %s, which was %v", n.Name, signal), signal == syscall.SIGTERM, func() {
+		for _, n := range a.Cluster.Processes(cluster.Relay) {
+			a.listen(fmt.Sprintf("a restart of %s after a %s", n.Name, action), action == record.Drain, func() {
 				from := a.Recorder.Now()
-				n.Signal(signal)
-				if err := n.Stopped(patience); err != nil && signal == syscall.SIGTERM {
-					a.Recorder.Incident(from, false, "%s after SIGTERM: %v", n.Name, err)
-				}
-				n.Kill()
-				a.check(n.Start())
+				a.check(signals[action](n))
+				a.awaitExit(n, from)
+				a.check(n.Kill())
+				a.check(n.Restart(a.ctx))
 			})
 		}
 	}
@@ -101,8 +98,11 @@ func restartRelays(signal syscall.Signal) func(onAir) {
 // rotateKeys follows the runbook for certificates and sealing keys. A successor must then open what the old key sealed.
 func rotateKeys(a onAir) {
 	a.listen("a rotation of keys", true, func() {
-		for _, step := range []cluster.Rotation{cluster.AddKeys, cluster.UseKeys, cluster.RetireKeys} {
-			if from, err := a.Recorder.Now(), a.Cluster.Rotate(step); err != nil {
+		const only = "--only=certificates,sealing" // The app keeps its key for tokens.
+		folder := a.Cluster.Credentials("")
+		for _, step := range [][]string{{"add", folder, only}, {"use", folder}, {"retire", folder, only, "--store", a.Cluster.StoreFlag(0)}} {
+			from := a.Recorder.Now()
+			if err := a.Cluster.Run(a.ctx, append([]string{"credentials", "rotate"}, step...)...); err != nil {
 				a.Recorder.Incident(from, false, "%v", err)
 			}
 			a.sleep(1500 * time.Millisecond) // Servers follow their files within a second.

@@ -11,14 +11,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwork/lantern/audit/cluster"
 	"github.com/lanternwork/lantern/audit/crowd"
 	"github.com/lanternwork/lantern/audit/record"
+	"github.com/lanternwork/lantern/internal/cluster"
 )
 
 // heavyDrain drains a room whose recent packets are too many for one preview, and
 // calls meanwhile within milliseconds of the claim, when they are on their way.
-func heavyDrain(room int, meanwhile func(d *Injector, giver, taker *cluster.Node)) func(*Injector) {
+func heavyDrain(room int, meanwhile func(d *Injector, giver, taker *cluster.Process)) func(*Injector) {
 	return func(d *Injector) {
 		d.Crowd.Surge.Store(true)
 		d.Crowd.Swell.Store(true)
@@ -33,16 +33,16 @@ func heavyDrain(room int, meanwhile func(d *Injector, giver, taker *cluster.Node
 	}
 }
 
-func giverFails(d *Injector, giver, _ *cluster.Node) {
+func giverFails(d *Injector, giver, _ *cluster.Process) {
 	if d.fail(giver).Action == record.Kill {
 		d.struck[0].Detail = interrupted
 	}
 }
 
-func takerFails(d *Injector, _, taker *cluster.Node) { d.fail(taker) }
+func takerFails(d *Injector, _, taker *cluster.Process) { d.fail(taker) }
 
 // eitherStalls pauses one side for less than any timeout, so that the next preview is large too.
-func eitherStalls(d *Injector, giver, taker *cluster.Node) {
+func eitherStalls(d *Injector, giver, taker *cluster.Process) {
 	stall := d.hit(record.Pause, pick(d, giver, taker), "")
 	d.wait(100, 250)
 	d.mend(func(b *injection) bool { return b == stall })
@@ -58,13 +58,13 @@ func outageInDrain(d *Injector) {
 // outageHidesDrain does so when no successor can have heard of the claim.
 func outageHidesDrain(d *Injector) {
 	stores, giver := d.stores(), d.owner(1)
-	d.cutStoreFrom(stores, slices.DeleteFunc(d.Cluster.Of(record.Worker), func(n *cluster.Node) bool { return n == giver }))
+	d.cutStoreFrom(stores, slices.DeleteFunc(d.Cluster.Processes(cluster.Worker), func(n *cluster.Process) bool { return n == giver }))
 	d.drainUntilClaim(1, stores[0])
 	d.pauseQuorum(stores)
 }
 
 // pauseQuorum also kills a gateway, whose clients must then find their owner with no store.
-func (d *Injector) pauseQuorum(stores []*cluster.Node) {
+func (d *Injector) pauseQuorum(stores []*cluster.Process) {
 	for _, n := range stores[:2] {
 		d.hit(record.Pause, n, "")
 	}
@@ -78,9 +78,9 @@ const claimPatience = 4 * time.Second
 
 // drainUntilClaim drains a room's owner, and returns once the store's leader logs the room's
 // move. No client hears of that before the cut. The taker is nil if the room does not move.
-func (d *Injector) drainUntilClaim(room int, leader *cluster.Node) (giver, taker *cluster.Node) {
+func (d *Injector) drainUntilClaim(room int, leader *cluster.Process) (giver, taker *cluster.Process) {
 	giver = d.owner(room)
-	file, err := os.Open(d.Cluster.Path(leader.Name + ".log"))
+	file, err := os.Open(leader.Log())
 	if err != nil {
 		d.check(err)
 		return giver, nil
@@ -94,7 +94,7 @@ func (d *Injector) drainUntilClaim(room int, leader *cluster.Node) (giver, taker
 	for deadline := time.Now().Add(claimPatience); time.Now().Before(deadline); time.Sleep(100 * time.Microsecond) {
 		n, _ := file.ReadAt(text, from) // It always ends short.
 		if match := moved.FindSubmatch(text[:n]); match != nil {
-			return giver, d.Cluster.Named(string(match[1]))
+			return giver, d.Cluster.Process(string(match[1]))
 		}
 		from += int64(bytes.LastIndexByte(text[:n], '\n') + 1)
 	}

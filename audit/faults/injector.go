@@ -12,15 +12,14 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/audit/cluster"
 	"github.com/lanternwork/lantern/audit/crowd"
 	"github.com/lanternwork/lantern/audit/record"
+	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/proto/adminpb"
 )
 
@@ -33,7 +32,9 @@ const (
 
 // Injector runs plays against a cluster that a crowd is using.
 type Injector struct {
-	Cluster  *cluster.Cluster
+	Cluster *cluster.Cluster
+	// Hosts is nil on loopback.
+	Hosts    *cluster.Namespaces
 	Crowd    *crowd.Crowd
 	Recorder *record.Recorder
 	Random   *rand.Rand
@@ -50,10 +51,10 @@ type Injector struct {
 // injection is a fault that is still in force.
 type injection struct {
 	record.Fault
-	node *cluster.Node
+	node *cluster.Process
 	// undo ends a hindrance, which others may share.
 	undo   func() error
-	others []*cluster.Node
+	others []*cluster.Process
 }
 
 // Run plays those named, in that order. With no names it plays all that the cluster allows, shuffled.
@@ -62,14 +63,14 @@ func (d *Injector) Run(ctx context.Context, names []string) error {
 	d.settle()
 	if len(names) == 0 {
 		for _, p := range plays {
-			if !p.needsHosts || d.Cluster.Hosts != nil {
+			if !p.needsHosts || d.Hosts != nil {
 				names = append(names, p.name)
 			}
 		}
 		d.Random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	}
 	for _, name := range names {
-		i := slices.IndexFunc(plays, func(p play) bool { return p.name == name && (!p.needsHosts || d.Cluster.Hosts != nil) })
+		i := slices.IndexFunc(plays, func(p play) bool { return p.name == name && (!p.needsHosts || d.Hosts != nil) })
 		if i < 0 {
 			return fmt.Errorf("there is no play %q on this network", name)
 		}
@@ -88,17 +89,24 @@ func (d *Injector) Run(ctx context.Context, names []string) error {
 
 // SaveDisks keeps a copy of each store node's disk, to come back with later.
 func (d *Injector) SaveDisks() error {
-	for _, n := range d.Cluster.Of(record.Store) {
-		n.Signal(syscall.SIGSTOP)
-		time.Sleep(10 * time.Millisecond)
+	for _, n := range d.Cluster.Processes(cluster.Store) {
 		d.check(n.SaveDisk())
-		n.Signal(syscall.SIGCONT)
 		time.Sleep(300 * time.Millisecond)
 	}
 	return d.err
 }
 
-func (d *Injector) check(err error) { d.err = errors.Join(d.err, err) }
+// nodes returns the servers that any play may strike. The relays have plays of their own.
+func (d *Injector) nodes() []*cluster.Process {
+	return slices.DeleteFunc(d.Cluster.Local(), func(n *cluster.Process) bool { return n.Role == cluster.Relay })
+}
+
+// check ends the run after an error. A fault may find its process gone, which is in the record if it is wrong.
+func (d *Injector) check(err error) {
+	if !errors.Is(err, os.ErrProcessDone) {
+		d.err = errors.Join(d.err, err)
+	}
+}
 
 func (d *Injector) sleep(t time.Duration) {
 	select {
@@ -112,8 +120,8 @@ func (d *Injector) wait(least, most int) {
 	d.sleep(time.Duration(least+d.Random.IntN(most-least+1)) * time.Millisecond)
 }
 
-func (d *Injector) inject(action record.Action, n *cluster.Node, detail string, do func()) *injection {
-	b := &injection{Fault: record.Fault{Play: d.play, Action: action, Role: n.Role, Node: n.Name, Detail: detail}, node: n}
+func (d *Injector) inject(action record.Action, n *cluster.Process, detail string, do func()) *injection {
+	b := &injection{Fault: record.Fault{Play: d.play, Action: action, Role: record.Role(n.Role), Node: n.Name, Detail: detail}, node: n}
 	b.From = d.Recorder.Now()
 	do()
 	b.Struck = d.Recorder.Now()
@@ -130,21 +138,23 @@ const (
 	damagedDisk = "with a damaged disk"
 )
 
-var signals = map[record.Action]syscall.Signal{record.Kill: syscall.SIGKILL, record.Pause: syscall.SIGSTOP, record.Drain: syscall.SIGTERM}
+var signals = map[record.Action]func(*cluster.Process) error{
+	record.Kill: (*cluster.Process).Kill, record.Pause: (*cluster.Process).Pause, record.Drain: (*cluster.Process).Drain,
+}
 
-func (d *Injector) hit(action record.Action, n *cluster.Node, detail string) *injection {
-	return d.inject(action, n, detail, func() { n.Signal(signals[action]) })
+func (d *Injector) hit(action record.Action, n *cluster.Process, detail string) *injection {
+	return d.inject(action, n, detail, func() { d.check(signals[action](n)) })
 }
 
 // fail kills or pauses.
-func (d *Injector) fail(n *cluster.Node) *injection {
+func (d *Injector) fail(n *cluster.Process) *injection {
 	return d.hit(pick(d, record.Kill, record.Pause), n, "")
 }
 
 // cut parts a node from all hosts of some roles. The empty role stands for the clients.
-func (d *Injector) cut(n *cluster.Node, roles ...record.Role) {
+func (d *Injector) cut(n *cluster.Process, roles ...cluster.Role) {
 	var hosts []string
-	for _, other := range d.Cluster.Nodes {
+	for _, other := range d.nodes() {
 		if other != n && slices.Contains(roles, other.Role) {
 			hosts = append(hosts, other.Name)
 		}
@@ -152,7 +162,7 @@ func (d *Injector) cut(n *cluster.Node, roles ...record.Role) {
 	if slices.Contains(roles, clients) {
 		hosts = append(hosts, cluster.Clients)
 	}
-	d.inject(record.Cut, n, fmt.Sprint("from ", hosts), func() { d.check(d.Cluster.Hosts.Cut(n.Name, hosts)) })
+	d.inject(record.Cut, n, fmt.Sprint("from ", hosts), func() { d.check(d.Hosts.Cut(n.Name, hosts)) })
 }
 
 // mend undoes the injections that are in force and match.
@@ -165,7 +175,7 @@ func (d *Injector) mend(matches func(*injection) bool) {
 		if b.Action == record.Cut {
 			if healed == 0 {
 				healed = d.Recorder.Now()
-				d.check(d.Cluster.Hosts.Heal())
+				d.check(d.Hosts.Heal())
 			}
 			b.To = healed
 		} else {
@@ -173,7 +183,7 @@ func (d *Injector) mend(matches func(*injection) bool) {
 		}
 		log.Printf("%7.3f  %s: undid the %s of %s from %.3f", b.To.Seconds(), d.play, b.Action, b.Node, b.From.Seconds())
 		for _, n := range append(b.others, b.node) {
-			b.Role, b.Node = n.Role, n.Name
+			b.Role, b.Node = record.Role(n.Role), n.Name
 			d.Recorder.Update(func(r *record.Record) { r.Faults = append(r.Faults, b.Fault) })
 		}
 		return true
@@ -189,7 +199,7 @@ func (d *Injector) undo(b *injection) {
 		return
 	case b.Action == record.Pause:
 		b.To = d.Recorder.Now()
-		n.Signal(syscall.SIGCONT)
+		d.check(n.Resume())
 		return
 	case b.Detail == byAPI:
 		d.admin(http.MethodDelete, "/v1/workers/"+n.Name+"/drain", new(adminpb.Workers))
@@ -199,16 +209,15 @@ func (d *Injector) undo(b *injection) {
 		b.To = d.Recorder.Now()
 		return
 	case b.Action == record.Drain:
-		if err := n.Stopped(patience); err != nil {
-			d.Recorder.Incident(b.From, errors.Is(err, context.DeadlineExceeded), "%s after SIGTERM: %v", n.Name, err)
-		}
+		d.awaitExit(n, b.From)
 	}
-	n.Kill()
+	d.check(n.Kill())
+	<-n.Exited()
 	switch b.Detail {
 	case emptyDisk:
 		d.check(n.EmptyDisk())
 	case oldDisk:
-		d.check(n.RollDiskBack())
+		d.check(n.RollBackDisk())
 	case damagedDisk:
 		how, err := n.DamageDisk(d.Random)
 		d.check(err)
@@ -217,15 +226,24 @@ func (d *Injector) undo(b *injection) {
 		d.check(n.SaveDisk())
 	}
 	b.To = d.Recorder.Now()
-	d.check(n.Start())
+	d.check(n.Restart(d.ctx))
+}
+
+// awaitExit waits for a process that was sent SIGTERM at some time.
+func (d *Injector) awaitExit(n *cluster.Process, told record.Time) {
+	select {
+	case <-n.Exited():
+	case <-time.After(patience):
+		d.Recorder.Incident(told, true, "%s is still running %v after SIGTERM", n.Name, patience)
+	}
 }
 
 // settle waits until every node is ready, and every store node votes.
 func (d *Injector) settle() bool {
 	from, trouble := d.Recorder.Now(), error(nil)
-	settled := cluster.Await(d.ctx, patience, func() bool {
-		for _, n := range d.Cluster.Nodes {
-			if err := n.Healthy(d.ctx, "/readyz"); err != nil {
+	settled := crowd.Await(d.ctx, patience, func() bool {
+		for _, n := range d.nodes() {
+			if err := n.Check(d.ctx, "/readyz"); err != nil {
 				trouble = fmt.Errorf("%s: %w", n.Name, err)
 				return false
 			}
@@ -238,7 +256,7 @@ func (d *Injector) settle() bool {
 			d.era = era
 		}
 		trouble = fmt.Errorf("the store: %v", shard)
-		return len(shard.GetNodes()) == len(d.Cluster.Of(record.Store)) &&
+		return len(shard.GetNodes()) == len(d.Cluster.Processes(cluster.Store)) &&
 			!slices.ContainsFunc(shard.GetNodes(), func(n *adminpb.Node) bool { return !n.Voting || !n.Reachable })
 	})
 	if !settled && d.ctx.Err() == nil {
@@ -249,22 +267,22 @@ func (d *Injector) settle() bool {
 
 // probe holds the servers that no injection has touched to their health checks.
 func (d *Injector) probe() {
-	for _, n := range d.Cluster.Nodes {
+	for _, n := range d.nodes() {
 		if slices.ContainsFunc(d.struck, func(b *injection) bool { return b.node == n }) {
 			continue
 		}
 		path, from := "/livez", d.Recorder.Now()
-		if n.Role == record.Gateway {
+		if n.Role == cluster.Gateway {
 			path = "/readyz"
 		}
-		if err := n.Healthy(d.ctx, path); err != nil && d.ctx.Err() == nil {
+		if err := n.Check(d.ctx, path); err != nil && d.ctx.Err() == nil {
 			d.Recorder.Incident(from, os.IsTimeout(err), "%s of %s during %s: %v", path, n.Name, d.play, err)
 		}
 	}
 }
 
 func (d *Injector) admin(method, path string, answer proto.Message) bool {
-	return cluster.Await(d.ctx, 5*time.Second, func() bool {
+	return crowd.Await(d.ctx, 5*time.Second, func() bool {
 		status, body := d.Crowd.Admin(d.ctx, method, path, "", nil)
 		if status != http.StatusOK {
 			return false

@@ -6,12 +6,11 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"syscall"
 	"time"
 
-	"github.com/lanternwork/lantern/audit/cluster"
 	"github.com/lanternwork/lantern/audit/crowd"
 	"github.com/lanternwork/lantern/audit/record"
+	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/proto/adminpb"
 )
 
@@ -23,7 +22,7 @@ type play struct {
 }
 
 const (
-	clients record.Role = ""
+	clients cluster.Role = ""
 
 	// rush is how many join in one instant.
 	rush = 60
@@ -44,7 +43,7 @@ var plays = []play{
 	{"several-workers", false, severalWorkers},
 	{"successor", false, func(d *Injector) { d.failSuccessor(d.fail) }},
 	{"drain-successor", false, func(d *Injector) {
-		d.failSuccessor(func(n *cluster.Node) *injection { return d.hit(record.Drain, n, "") })
+		d.failSuccessor(func(n *cluster.Process) *injection { return d.hit(record.Drain, n, "") })
 	}},
 	{"fail-standby", false, func(d *Injector) { d.fail(d.standby(1)); d.wait(1500, 2500) }},
 	{"drain-standby", false, func(d *Injector) { d.hit(record.Drain, d.standby(1), "") }},
@@ -57,8 +56,8 @@ var plays = []play{
 		d.hit(record.Kill, n, "")
 		d.wait(1000, 2000)
 	}},
-	{"heavy-drain", false, heavyDrain(0, func(*Injector, *cluster.Node, *cluster.Node) {})},
-	{"heavy-drain-of-a-crowd", false, heavyDrain(1, func(*Injector, *cluster.Node, *cluster.Node) {})},
+	{"heavy-drain", false, heavyDrain(0, func(*Injector, *cluster.Process, *cluster.Process) {})},
+	{"heavy-drain-of-a-crowd", false, heavyDrain(1, func(*Injector, *cluster.Process, *cluster.Process) {})},
 	{"heavy-drain-giver-fails", false, func(d *Injector) { heavyDrain(d.Random.IntN(2), giverFails)(d) }},
 	{"heavy-drain-taker-fails", false, func(d *Injector) { heavyDrain(d.Random.IntN(2), takerFails)(d) }},
 	{"heavy-drain-stalls", false, func(d *Injector) { heavyDrain(d.Random.IntN(2), eitherStalls)(d) }},
@@ -83,13 +82,13 @@ var plays = []play{
 	{"stale-majority", false, staleMajority},
 	{"long-outage", false, longOutage},
 	{"storm", false, squall(servers...)},
-	{"store-storm", false, squall(record.Store)},
-	{"handoff-storm", false, squall(record.Worker, record.Worker, record.Gateway)},
+	{"store-storm", false, squall(cluster.Store)},
+	{"handoff-storm", false, squall(cluster.Worker, cluster.Worker, cluster.Gateway)},
 	{"long-storm", false, siege},
 	{"paused-stream", false, withBroadcast(pausedStream)},
 	{"relayed-handoffs", false, withBroadcast(relayedHandoffs)},
-	{"kill-relays", false, withBroadcast(restartRelays(syscall.SIGKILL))},
-	{"upgrade-relays", false, withBroadcast(restartRelays(syscall.SIGTERM))},
+	{"kill-relays", false, withBroadcast(restartRelays(record.Kill))},
+	{"upgrade-relays", false, withBroadcast(restartRelays(record.Drain))},
 	{"rotate-keys", false, withBroadcast(rotateKeys)},
 
 	{"cut-any-node", true, cutAnyNode},
@@ -97,59 +96,61 @@ var plays = []play{
 	{"long-silence", true, longSilence},
 	{"rush-through-a-cut", true, func(d *Injector) {
 		gateway, owner := d.gateway(), d.owner(1).Name
-		d.inject(record.Cut, gateway, "from "+owner, func() { d.check(d.Cluster.Hosts.Cut(gateway.Name, []string{owner})) })
+		d.inject(record.Cut, gateway, "from "+owner, func() { d.check(d.Hosts.Cut(gateway.Name, []string{owner})) })
 		d.Crowd.Rush(1, rush, d.Random)
 		d.wait(6000, 6500)
 	}},
-	{"cut-worker", true, cutting((*Injector).worker, record.Store, record.Gateway, record.Worker, clients)},
-	{"cut-worker-from-servers", true, cutting((*Injector).worker, record.Store, record.Gateway, record.Worker)},
+	{"cut-worker", true, cutting((*Injector).worker, cluster.Store, cluster.Gateway, cluster.Worker, clients)},
+	{"cut-worker-from-servers", true, cutting((*Injector).worker, cluster.Store, cluster.Gateway, cluster.Worker)},
 	{"cut-worker-from-store", true, func(d *Injector) {
 		d.sleep(rest) // For 3 s after an outage or a mass silence, such a worker rightly keeps its rooms.
-		cutting((*Injector).worker, record.Store)(d)
+		cutting((*Injector).worker, cluster.Store)(d)
 	}},
 	{"cut-half-the-fleet", true, cutHalfTheFleet},
 	// Longer than the rooms wait before they move. The store has its quorum, so nothing may be refused.
 	{"cut-half-the-fleet-for-long", true, func(d *Injector) {
 		for _, n := range d.halfTheFleet() {
-			d.cut(n, record.Store)
+			d.cut(n, cluster.Store)
 		}
 		d.wait(4500, 5500)
 	}},
 	{"outage-hides-drain", true, outageHidesDrain},
-	{"cut-gateway-from-servers", true, cutting((*Injector).gateway, record.Store, record.Worker)},
-	{"cut-leader-from-peers", true, cutting(func(d *Injector) *cluster.Node { return d.stores()[0] }, record.Store)},
-	{"cut-worker-from-clients", true, cutting(func(d *Injector) *cluster.Node { return d.owner(1) }, clients)},
+	{"cut-gateway-from-servers", true, cutting((*Injector).gateway, cluster.Store, cluster.Worker)},
+	{"cut-leader-from-peers", true, cutting(func(d *Injector) *cluster.Process { return d.stores()[0] }, cluster.Store)},
+	{"cut-worker-from-clients", true, cutting(func(d *Injector) *cluster.Process { return d.owner(1) }, clients)},
 	{"split-store", true, func(d *Injector) {
 		for _, n := range d.stores()[:2] {
-			d.cut(n, record.Store)
+			d.cut(n, cluster.Store)
 		}
 		d.wait(2500, 7500) // TCP retries ever less often meanwhile.
 	}},
 }
 
 // owner returns the worker that has a room.
-func (d *Injector) owner(room int) *cluster.Node {
-	if n := d.Cluster.Named(d.Crowd.Owner(crowd.RoomName(room))); n != nil {
+func (d *Injector) owner(room int) *cluster.Process {
+	if n := d.Cluster.Process(d.Crowd.Owner(crowd.RoomName(room))); n != nil {
 		return n
 	}
-	return pick(d, d.Cluster.Of(record.Worker)...)
+	return pick(d, d.Cluster.Processes(cluster.Worker)...)
 }
 
 // worker draws one that has rooms, with a bias for the large room's.
-func (d *Injector) worker() *cluster.Node {
+func (d *Injector) worker() *cluster.Process {
 	return d.owner(pick(d, 1, d.Random.IntN(d.Rooms), d.Random.IntN(d.Rooms)))
 }
 
-func (d *Injector) gateway() *cluster.Node { return pick(d, d.Cluster.Of(record.Gateway)...) }
+func (d *Injector) gateway() *cluster.Process {
+	return pick(d, d.Cluster.Processes(cluster.Gateway)...)
+}
 
 // stores returns the leader, then the followers.
-func (d *Injector) stores() []*cluster.Node {
-	nodes, leader := d.Cluster.Of(record.Store), d.shard().GetLeader()
-	first := max(0, slices.IndexFunc(nodes, func(n *cluster.Node) bool { return n.Name == leader }))
+func (d *Injector) stores() []*cluster.Process {
+	nodes, leader := d.Cluster.Processes(cluster.Store), d.shard().GetLeader()
+	first := max(0, slices.IndexFunc(nodes, func(n *cluster.Process) bool { return n.Name == leader }))
 	return slices.Concat(nodes[first:], nodes[:first])
 }
 
-func cutting(choose func(*Injector) *cluster.Node, from ...record.Role) func(*Injector) {
+func cutting(choose func(*Injector) *cluster.Process, from ...cluster.Role) func(*Injector) {
 	return func(d *Injector) {
 		d.cut(choose(d), from...)
 		d.wait(2300, 3000)
@@ -159,7 +160,7 @@ func cutting(choose func(*Injector) *cluster.Node, from ...record.Role) func(*In
 func drainByAPI(d *Injector) {
 	n := d.worker()
 	b := d.inject(record.Drain, n, byAPI, func() { d.admin(http.MethodPut, "/v1/workers/"+n.Name+"/drain", new(adminpb.Workers)) })
-	drained := cluster.Await(d.ctx, patience, func() bool {
+	drained := crowd.Await(d.ctx, patience, func() bool {
 		var list adminpb.Workers
 		return d.admin(http.MethodGet, "/v1/workers", &list) &&
 			!slices.ContainsFunc(list.Workers, func(w *adminpb.Worker) bool { return w.Name == n.Name && w.Rooms > 0 })
@@ -170,7 +171,7 @@ func drainByAPI(d *Injector) {
 }
 
 func severalWorkers(d *Injector) {
-	workers := d.Cluster.Of(record.Worker)
+	workers := d.Cluster.Processes(cluster.Worker)
 	for _, i := range d.Random.Perm(len(workers))[:pick(d, 2, 3)] {
 		d.fail(workers[i])
 	}
@@ -184,22 +185,22 @@ func cutHalfTheFleet(d *Injector) {
 	d.wait(500, 1200)
 }
 
-func (d *Injector) halfTheFleet() []*cluster.Node {
-	workers := d.Cluster.Of(record.Worker)
+func (d *Injector) halfTheFleet() []*cluster.Process {
+	workers := d.Cluster.Processes(cluster.Worker)
 	first := slices.Index(workers, d.worker())
 	return slices.Concat(workers[first:], workers[:first])[:len(workers)/2]
 }
 
-func (d *Injector) cutStoreFrom(stores, workers []*cluster.Node) {
+func (d *Injector) cutStoreFrom(stores, workers []*cluster.Process) {
 	d.inject(record.Cut, stores[0], fmt.Sprint("and its peers from ", names(workers)), func() {
 		for _, n := range slices.Backward(stores) {
-			d.check(d.Cluster.Hosts.Cut(n.Name, names(workers)))
+			d.check(d.Hosts.Cut(n.Name, names(workers)))
 		}
 	})
 }
 
 // failSuccessor strikes a worker, and then the first to take one of its rooms, as soon as a client hears of it.
-func (d *Injector) failSuccessor(first func(*cluster.Node) *injection) {
+func (d *Injector) failSuccessor(first func(*cluster.Process) *injection) {
 	n, moves := d.worker(), d.Crowd.Moves()
 	first(n)
 	for timeout := time.After(3 * time.Second); ; {
@@ -208,7 +209,7 @@ func (d *Injector) failSuccessor(first func(*cluster.Node) *injection) {
 			return
 		case move := <-moves:
 			if move.From == n.Name && move.To != n.Name {
-				d.fail(d.Cluster.Named(move.To))
+				d.fail(d.Cluster.Process(move.To))
 				d.wait(1000, 2500)
 				return
 			}
@@ -275,6 +276,6 @@ func longOutage(d *Injector) {
 	d.wait(9000, 9500)
 	d.probe()
 	d.fail(owner)
-	d.mend(func(b *injection) bool { return b.Role == record.Store })
+	d.mend(func(b *injection) bool { return b.node.Role == cluster.Store })
 	d.wait(1500, 2000)
 }

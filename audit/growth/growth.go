@@ -7,16 +7,15 @@ import (
 	"context"
 	"log"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strconv"
 	"sync"
 	"time"
 
-	"github.com/lanternwork/lantern/audit/cluster"
 	"github.com/lanternwork/lantern/audit/record"
-	"github.com/lanternwork/lantern/token"
+	"github.com/lanternwork/lantern/audit/site"
 )
 
 const (
@@ -30,25 +29,21 @@ const (
 )
 
 // Run adds two shards to a running cluster, prints what it checked, and reports whether all of that held.
-func Run(ctx context.Context, servers *cluster.Cluster, key token.Key, recorder *record.Recorder, seed uint64) (held bool, err error) {
-	transcript, err := os.Create(servers.Path("transcript"))
+func Run(ctx context.Context, servers *site.Site, seed uint64) (held bool, err error) {
+	transcript, err := os.Create(filepath.Join(servers.Logs(), "transcript"))
 	if err != nil {
 		return false, err
 	}
 	defer transcript.Close()
 	t := newTally(log.New(transcript, "", log.Lmicroseconds))
-	listener, err := net.Listen("tcp", servers.Address(cluster.Clients, cluster.WebhookPort))
-	if err != nil {
-		return false, err
-	}
 	webhooks := &http.Server{Handler: newReceiver(t)}
-	go func() { _ = webhooks.Serve(listener) }() // It ends with Close.
+	go func() { _ = webhooks.Serve(servers.Webhooks) }() // It ends with Close.
 	defer webhooks.Close()
 
 	busy, quieten := context.WithCancel(ctx)
-	u := &users{tally: t, gateways: servers.Gateways(), key: key, quiet: busy.Done()}
+	u := &users{tally: t, gateways: servers.GatewayURLs(), key: servers.TokenKey, quiet: busy.Done()}
 	var scripts sync.WaitGroup
-	o := &operator{users: u, servers: servers, random: rand.New(rand.NewPCG(seed, 0))}
+	o := &operator{users: u, servers: servers.Cluster, hosts: servers.Hosts, random: rand.New(rand.NewPCG(seed, 0))}
 	for i := range calls {
 		scripts.Go(func() { u.holdCall(ctx, "call-"+strconv.Itoa(i), o.hasStruck) })
 	}
@@ -60,12 +55,12 @@ func Run(ctx context.Context, servers *cluster.Cluster, key token.Key, recorder 
 		}
 	})
 	for shard := 1; shard <= 2 && err == nil && u.rest(logLasts); shard++ {
-		err = o.add(ctx, shard)
+		err = o.add(ctx)
 	}
 	u.rest(logLasts)
 	quieten()
 	scripts.Wait()
-	recorder.Update(func(r *record.Record) { t.check(len(r.Incidents) == 0, "servers stay up", "%v", r.Incidents) })
+	servers.Recorder.Update(func(r *record.Record) { t.check(len(r.Incidents) == 0, "servers stay up", "%v", r.Incidents) })
 	if err == nil {
 		err = ctx.Err()
 	}

@@ -10,11 +10,11 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
-	"github.com/lanternwork/lantern/audit/cluster"
-	"github.com/lanternwork/lantern/audit/record"
+	"github.com/lanternwork/lantern/audit/crowd"
+	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/proto/adminpb"
 )
 
@@ -25,7 +25,9 @@ const faultsPerShard = 6
 type operator struct {
 	*users
 	servers *cluster.Cluster
-	random  *rand.Rand
+	// hosts is nil on loopback.
+	hosts  *cluster.Namespaces
+	random *rand.Rand
 	// struck has the names of the nodes that any fault has touched.
 	struck sync.Map
 }
@@ -36,14 +38,19 @@ func (o *operator) hasStruck(node string) bool {
 }
 
 // add starts two commands before each fault, one of which may undo the other, and kills them soon after it.
-func (o *operator) add(ctx context.Context, shard int) error {
-	if err := o.servers.StartShard(shard); err != nil {
+func (o *operator) add(ctx context.Context) error {
+	shard, err := o.servers.AddShard(ctx)
+	if err != nil {
 		return err
 	}
 	set := func(count int, limit time.Duration) bool {
 		ctx, cancel := context.WithTimeout(ctx, limit)
 		defer cancel()
-		err := o.servers.SetShards(ctx, count)
+		args := []string{"shards", "set", "--log-level", "error", "--credentials", o.servers.Credentials(credentials.Admin)}
+		for shard := range count {
+			args = append(args, "--store", o.servers.StoreFlag(shard))
+		}
+		err := o.servers.Run(ctx, args...)
 		o.transcript.Printf("shards set, for %d within %v: %v", count, limit, err)
 		return err == nil
 	}
@@ -55,7 +62,7 @@ func (o *operator) add(ctx context.Context, shard int) error {
 			commands.Go(func() { set(count, limit) })
 		}
 		o.rest(o.upTo(150 * time.Millisecond))
-		undo, err := o.strike(shard)
+		undo, err := o.strike(ctx, shard)
 		if err != nil {
 			return err
 		}
@@ -65,13 +72,13 @@ func (o *operator) add(ctx context.Context, shard int) error {
 		}
 		commands.Wait()
 	}
-	o.check(cluster.Await(ctx, patience, func() bool { return set(shard+1, patience) }), "the command succeeds in the end", "shard %d", shard)
+	o.check(crowd.Await(ctx, patience, func() bool { return set(shard+1, patience) }), "the command succeeds in the end", "shard %d", shard)
 	if err := o.restartWith(ctx, shard); err != nil {
 		return err
 	}
 	for _, gateway := range o.gateways {
 		var status adminpb.Status
-		o.check(cluster.Await(ctx, patience, func() bool {
+		o.check(crowd.Await(ctx, patience, func() bool {
 			o.try(ctx, gateway, call{method: http.MethodGet, path: "/v1/status", answer: &status})
 			return len(status.Shards) == shard+1 && !slices.ContainsFunc(status.Shards, func(s *adminpb.Shard) bool { return !s.Available })
 		}), "every gateway has the new list", "%v", &status)
@@ -81,16 +88,15 @@ func (o *operator) add(ctx context.Context, shard int) error {
 
 // restartWith restarts each worker and gateway in turn, with a shard in its settings.
 func (o *operator) restartWith(ctx context.Context, shard int) error {
-	o.servers.AddedToSettings = shard
-	for _, n := range slices.Concat(o.servers.Of(record.Worker), o.servers.Of(record.Gateway)) {
-		n.Signal(syscall.SIGTERM)
-		if err := n.Stopped(2 * time.Minute); err != nil {
+	o.servers.AddToSettings(o.servers.StoreFlag(shard))
+	for _, n := range slices.Concat(o.servers.Processes(cluster.Worker), o.servers.Processes(cluster.Gateway)) {
+		stopping, cancel := context.WithTimeout(ctx, 2*time.Minute)
+		err := errors.Join(n.Drain(), n.Restart(stopping))
+		cancel()
+		if err != nil {
 			return err
 		}
-		if err := n.Start(); err != nil {
-			return err
-		}
-		o.check(cluster.Await(ctx, patience, func() bool { return n.Healthy(ctx, "/readyz") == nil }), "a server with the new list is ready", "%s", n.Name)
+		o.check(crowd.Await(ctx, patience, func() bool { return n.Check(ctx, "/readyz") == nil }), "a server with the new list is ready", "%s", n.Name)
 	}
 	return nil
 }
@@ -100,33 +106,33 @@ func (o *operator) upTo(d time.Duration) time.Duration {
 }
 
 // strike kills, pauses or cuts off one server, or a whole shard.
-func (o *operator) strike(newest int) (undo func() error, err error) {
-	one := func(nodes []*cluster.Node) []*cluster.Node { return nodes[o.random.IntN(len(nodes)):][:1] }
-	shard := o.servers.Shard(newest * o.random.IntN(2))
-	choices := [][]*cluster.Node{one(o.servers.Of(record.Gateway)), one(o.servers.Of(record.Worker)), one(shard), shard}
+func (o *operator) strike(ctx context.Context, newest int) (undo func() error, err error) {
+	one := func(nodes []*cluster.Process) []*cluster.Process { return nodes[o.random.IntN(len(nodes)):][:1] }
+	shard := o.servers.Shards()[newest*o.random.IntN(2)]
+	choices := [][]*cluster.Process{one(o.servers.Processes(cluster.Gateway)), one(o.servers.Processes(cluster.Worker)), one(shard), shard}
 	victims, how := choices[o.random.IntN(len(choices))], o.random.IntN(3)
-	each := func(do func(*cluster.Node) error) (err error) {
+	each := func(do func(*cluster.Process) error) (err error) {
 		for _, n := range victims {
 			o.struck.Store(n.Name, true)
 			err = errors.Join(err, do(n))
 		}
 		return err
 	}
-	signal := func(s syscall.Signal) error { return each(func(n *cluster.Node) error { n.Signal(s); return nil }) }
 	switch {
-	case how == 0 && o.servers.Hosts != nil:
+	case how == 0 && o.hosts != nil:
 		log.Printf("cut %v from %v", names(victims), names(shard))
 		o.struck.Store(victims[0].Name, true)
-		return o.servers.Hosts.Drop(names(shard), names(victims), "tcp,udp", 100)
+		return o.hosts.Drop(names(shard), names(victims), "tcp,udp", 100)
 	case how == 1:
 		log.Printf("kill %v", names(victims))
-		return func() error { return each((*cluster.Node).Start) }, each(func(n *cluster.Node) error { n.Kill(); return nil })
+		restart := func(n *cluster.Process) error { return n.Restart(ctx) }
+		return func() error { return each(restart) }, each((*cluster.Process).Kill)
 	}
 	log.Printf("pause %v", names(victims))
-	return func() error { return signal(syscall.SIGCONT) }, signal(syscall.SIGSTOP)
+	return func() error { return each((*cluster.Process).Resume) }, each((*cluster.Process).Pause)
 }
 
-func names(nodes []*cluster.Node) (names []string) {
+func names(nodes []*cluster.Process) (names []string) {
 	for _, n := range nodes {
 		names = append(names, n.Name)
 	}

@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternwork/lantern/audit/cluster"
+	"github.com/lanternwork/lantern/audit/crowd"
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/token"
@@ -36,12 +36,12 @@ func (u *users) meet(ctx context.Context, name string) {
 		// An owner that takes an ended meeting over may tell its people of the end, and begin the next one in the same epoch.
 		u.check(life > lastLife && life >= lastEpoch, "epochs rise", "%s: life %d after life %d and epoch %d", name, life, lastLife, lastEpoch)
 		for _, p := range people {
-			together := p.Roster().Life == life && cluster.Await(ctx, patience, func() bool { return len(p.Roster().Participants) == len(people) })
+			together := p.Roster().Life == life && crowd.Await(ctx, patience, func() bool { return len(p.Roster().Participants) == len(people) })
 			u.check(together, "a name has one meeting", "%s: %v beside life %d", name, p.Roster(), life)
 		}
 		u.rest(rand.N(3 * time.Second))
 		u.running.Delete(name)
-		cluster.Await(ctx, patience, func() bool { return people[0].EndRoom().Wait(ctx) == nil || people[0].Err() != nil })
+		crowd.Await(ctx, patience, func() bool { return people[0].EndRoom().Wait(ctx) == nil || people[0].Err() != nil })
 		for _, p := range people {
 			lastLife, lastEpoch = life, max(lastEpoch, p.Session().Epoch)
 			p.Close()

@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/audit/cluster"
+	"github.com/lanternwork/lantern/audit/crowd"
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/token"
 )
@@ -86,7 +86,7 @@ func (u *users) try(ctx context.Context, gateway string, c call) int {
 // ask repeats a call at any gateway for as long as the manual says that this is safe, and returns its last status.
 func (u *users) ask(ctx context.Context, c call) (status int) {
 	repeatable := c.key != "" || c.method == http.MethodGet
-	answered := cluster.Await(ctx, patience, func() bool {
+	answered := crowd.Await(ctx, patience, func() bool {
 		status = u.try(ctx, anyOf(u.gateways...), c)
 		again := status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable || status == http.StatusGatewayTimeout && repeatable
 		if again {

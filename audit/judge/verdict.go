@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"text/tabwriter"
@@ -71,6 +72,7 @@ type Verdict struct {
 	outages         []outage
 	lags, slowSyncs []span
 	storms, dire    []span
+	standstills     [][]span
 	// gaps holds, for each fault, the longest gap of each person whose worker it hit.
 	gaps []map[*session]gap
 	// pairedGaps holds, for each fault, the gap of each stream that it interrupted between people who use standbys.
@@ -78,7 +80,7 @@ type Verdict struct {
 }
 
 func newVerdict(r *record.Record) *Verdict {
-	v := &Verdict{pairedGaps: map[int][]moment{}, tallies: map[string]int{}, lags: union(r.Lags), slowSyncs: union(r.SlowSyncs), storms: r.Storms}
+	v := &Verdict{pairedGaps: map[int][]moment{}, tallies: map[string]int{}, lags: union(r.Lags), slowSyncs: union(r.SlowSyncs), storms: r.Storms, standstills: r.Standstills}
 	v.faults = slices.SortedFunc(slices.Values(r.Faults), func(a, b record.Fault) int { return cmp.Compare(a.From, b.From) })
 	for range v.faults {
 		v.gaps = append(v.gaps, map[*session]gap{})
@@ -112,8 +114,19 @@ func (v *Verdict) missed(check Check, during span, excess, disk moment, text str
 		v.count("waits and refusals in a storm", 1)
 		return
 	}
-	lag := within(v.lags, during)
-	v.add(Finding{check, during.From, fmt.Sprintf("%s (clients lagged %v, disk %v)", text, ms(lag), ms(disk)), lag+disk > excess})
+	lag, stood := within(v.lags, during), within(v.stillestCore(during), during)
+	text = fmt.Sprintf("%s (a core stood still for %v, clients lagged %v, disk %v)", text, ms(stood), ms(lag), ms(disk))
+	v.add(Finding{check, during.From, text, max(stood, lag)+disk > excess})
+}
+
+// stillestCore returns the standstills of the core that lost most of a span. Those of all cores together could cover any gap.
+func (v *Verdict) stillestCore(during span) (stillest []span) {
+	for _, spans := range v.standstills {
+		if within(spans, during) > within(stillest, during) {
+			stillest = spans
+		}
+	}
+	return stillest
 }
 
 // count tallies what was looked at, so that a reader can see that a pass is not empty.
@@ -134,7 +147,7 @@ func (v *Verdict) Print(out io.Writer) {
 	for _, stalls := range []struct {
 		what  string
 		spans []span
-	}{{"clients' lag", v.lags}, {"slow syncs", v.slowSyncs}} {
+	}{{"the stillest core", v.stillestCore(span{To: math.MaxInt64})}, {"clients' lag", v.lags}, {"slow syncs", v.slowSyncs}} {
 		var sum, longest moment
 		for _, s := range stalls.spans {
 			sum, longest = sum+s.Length(), max(longest, s.Length())

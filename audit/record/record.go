@@ -44,7 +44,9 @@ type Record struct {
 	Listenings []Listening
 	// Lags are the times when the clients ran late, and SlowSyncs those when the disk did.
 	Lags, SlowSyncs []Span
-	WebhookSecret   string
+	// Standstills has, for each core, the times when it ran nothing at all.
+	Standstills   [][]Span
+	WebhookSecret string
 	// End is when the clients were closed, some seconds after the last fault and request.
 	End Time
 }

@@ -22,6 +22,9 @@ func NewRecorder() *Recorder {
 // Now reads the clock.
 func (r *Recorder) Now() Time { return time.Since(r.start) }
 
+// At converts a time to the record's clock.
+func (r *Recorder) At(t time.Time) Time { return t.Sub(r.start) }
+
 // Update runs change with the record to itself.
 func (r *Recorder) Update(change func(*Record)) {
 	r.mu.Lock()

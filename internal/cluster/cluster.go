@@ -1,6 +1,6 @@
 // Package cluster runs store nodes, gateways and workers as real child
 // processes, and does to them what a bad day would. It serves the simulator,
-// `lantern dev` and end-to-end tests.
+// the audit, `lantern dev` and end-to-end tests.
 package cluster
 
 import (
@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -58,6 +59,10 @@ type Config struct {
 	RoundTrip time.Duration
 	// Manual lets a person kill or stop a process from outside, without failing the cluster.
 	Manual bool
+	// OnExit, if set, is told of an exit that nobody asked for, which then does not fail the cluster.
+	OnExit func(p *Process, state *os.ProcessState)
+	// Namespaces, if set, puts processes on hosts of their own. The caller must be in that of Clients.
+	Namespaces *Namespaces
 	// TLS has the gateways serve clients over TLS; see HTTPClient.
 	TLS bool
 	// Balancer puts a Balancer in front of the gateways, and Gateways returns its URL alone.
@@ -105,9 +110,11 @@ type Cluster struct {
 	gatewayFlags []string
 	// storeAddresses has each shard's nodes as workers and gateways dial them, with commas between.
 	storeAddresses []string
-	storeIDs       []storeid.ID
-	shards         [][]*Process
-	cores          cores
+	// addedShards has the values that AddToSettings was given.
+	addedShards []string
+	storeIDs    []storeid.ID
+	shards      [][]*Process
+	cores       cores
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -146,6 +153,9 @@ func start(ctx context.Context, cfg Config, found bool) (*Cluster, error) {
 func prepare(cfg Config) (_ *Cluster, err error) {
 	if len(cfg.Hosts) == 0 {
 		cfg.Hosts = []Host{{IP: loopback, Roles: []Role{Store, Gateway, Worker, Relay, Recorder}}}
+	}
+	if cfg.Namespaces != nil {
+		cfg.FirstPort = namespacePort
 	}
 	cfg.Loops = cmp.Or(cfg.Loops, 2)
 	if cfg.Binary == "" {
@@ -206,6 +216,23 @@ func (c *Cluster) Add(role Role) (*Process, error) {
 		return p, err
 	}
 	return p, p.start(false)
+}
+
+// Run runs a lantern command to its end, and kills it if ctx ends first. An error has its output.
+func (c *Cluster) Run(ctx context.Context, args ...string) error {
+	cmd := c.Command(args...)
+	var output strings.Builder
+	cmd.Stdout, cmd.Stderr = &output, &output
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	kill := func() { _ = cmd.Process.Kill() }
+	defer context.AfterFunc(ctx, kill)()
+	defer context.AfterFunc(c.ctx, kill)()
+	if err := cmd.Wait(); err != nil {
+		return fmt.Errorf("lantern %s: %w\n%s", args[0], cmp.Or(context.Cause(c.ctx), context.Cause(ctx), err), &output)
+	}
+	return nil
 }
 
 // Command returns a lantern command that will not outlive the cluster.

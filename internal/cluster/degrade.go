@@ -3,7 +3,9 @@ package cluster
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
+	"strconv"
 	"time"
 )
 
@@ -61,4 +63,36 @@ func (p *Process) Stutter(ctx context.Context, stop, period time.Duration) error
 		wait(began.Add(period))
 	}
 	return nil
+}
+
+// SlowDisk delays each of the process's syncs until ctx ends. It needs strace, which slows the other calls a little too.
+func (p *Process) SlowDisk(ctx context.Context, delay time.Duration) error {
+	pid, running := p.PID()
+	if !running {
+		return os.ErrProcessDone
+	}
+	const syncs = "fsync,fdatasync"
+	tracer := p.cluster.CommandOf("strace", "--follow-forks", "--quiet=all", "--output=/dev/null", "--trace="+syncs,
+		fmt.Sprintf("--inject=%s:delay_enter=%d", syncs, delay.Microseconds()), "--attach", strconv.Itoa(pid))
+	if err := tracer.Start(); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	_ = tracer.Process.Kill() // The kernel then lets the process go.
+	err := tracer.Wait()
+	if tracer.ProcessState.Exited() {
+		return errors.Join(errors.New("strace ended by itself"), err)
+	}
+	return nil
+}
+
+// Meanwhile runs a fault that takes steady work, such as Stutter, and returns the function that ends it.
+func Meanwhile(ctx context.Context, fault func(context.Context) error) (end func() error) {
+	ctx, cancel := context.WithCancel(ctx)
+	done := make(chan error, 1)
+	go func() { done <- fault(ctx) }()
+	return func() error {
+		cancel()
+		return <-done
+	}
 }

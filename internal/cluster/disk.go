@@ -6,14 +6,21 @@ import (
 	"time"
 )
 
-// SaveDisk copies a store node's data for RollBackDisk. The node is paused
+// SaveDisk copies a store node's data for RollBackDisk. A node that runs is paused
 // meanwhile, so that the copy is what a crash at that moment would have left.
 func (p *Process) SaveDisk() error {
-	if err := errors.Join(os.RemoveAll(p.savedDisk()), p.Pause()); err != nil {
+	if err := os.RemoveAll(p.savedDisk()); err != nil {
+		return err
+	}
+	save := func() error { return os.CopyFS(p.savedDisk(), os.DirFS(p.Disk())) }
+	if _, running := p.PID(); !running {
+		return save()
+	}
+	if err := p.Pause(); err != nil {
 		return err
 	}
 	time.Sleep(5 * time.Millisecond) // Writes that are under way finish first.
-	return errors.Join(os.CopyFS(p.savedDisk(), os.DirFS(p.Disk())), p.Resume())
+	return errors.Join(save(), p.Resume())
 }
 
 // EmptyDisk waits for a store node to exit, and erases its data.

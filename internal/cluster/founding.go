@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -35,13 +34,42 @@ func hasInit(binary string) bool {
 // every host arrives at the same one, and so does a cluster that starts again with them.
 func (c *Cluster) nameStores() error {
 	authority, err := os.ReadFile(filepath.Join(c.Credentials(credentials.Admin), "ca.pem"))
-	if err != nil || !hasInit(c.cfg.Binary) {
+	if err != nil {
 		return err
 	}
-	for shard := range c.storeIDs {
-		c.storeIDs[shard] = storeid.ID(xxhash.Sum64(fmt.Appendf(nil, "%s %d %s", c.cfg.Name, shard, authority)) | 1)
+	for shard := len(c.storeIDs); shard < len(c.shards); shard++ {
+		var id storeid.ID
+		if hasInit(c.cfg.Binary) {
+			id = storeid.ID(xxhash.Sum64(fmt.Appendf(nil, "%s %d %s", c.cfg.Name, shard, authority)) | 1)
+		}
+		c.storeIDs = append(c.storeIDs, id)
 	}
 	return nil
+}
+
+// AddShard starts and founds one more shard, as a store of its own that no worker or gateway is told of.
+func (c *Cluster) AddShard(ctx context.Context) (shard int, err error) {
+	nodes := make([]*Process, c.shardSize())
+	for i := range nodes {
+		if nodes[i], err = c.place(Store); err != nil {
+			return 0, err
+		}
+	}
+	shard, c.shards = len(c.shards), append(c.shards, nodes)
+	if err := c.nameStores(); err != nil {
+		return 0, err
+	}
+	for _, node := range nodes {
+		if err := node.start(false); err != nil {
+			return 0, err
+		}
+	}
+	return shard, c.InitAt(ctx, shard, shardlist.Only)
+}
+
+// StoreFlag returns a shard's value for --store, by addresses that no isolation affects.
+func (c *Cluster) StoreFlag(shard int) string {
+	return c.storeIDs[shard].String() + "@" + strings.Join(collect(c.shards[shard], func(node *Process) string { return node.Listen.String() }), ",")
 }
 
 // StoreID returns a shard's id, or 0 if an earlier release founded it.
@@ -58,9 +86,7 @@ func (c *Cluster) InitAt(ctx context.Context, shard int, place shardlist.Place) 
 }
 
 // AddToSettings gives the workers and gateways that start from now on another shard in --store.
-func (c *Cluster) AddToSettings(id storeid.ID, addresses string) {
-	c.storeIDs, c.storeAddresses = append(c.storeIDs, id), append(c.storeAddresses, addresses)
-}
+func (c *Cluster) AddToSettings(storeFlag string) { c.addedShards = append(c.addedShards, storeFlag) }
 
 // Recover runs `lantern recover` for a shard, with further arguments such as --gone.
 func (c *Cluster) Recover(ctx context.Context, shard int, args ...string) error {
@@ -69,19 +95,7 @@ func (c *Cluster) Recover(ctx context.Context, shard int, args ...string) error 
 
 // operate runs a command that speaks to a shard's nodes.
 func (c *Cluster) operate(ctx context.Context, shard int, args ...string) error {
-	cmd := c.Command(append(args, "--credentials", c.Credentials(credentials.Store), "--peers", c.Peers(shard))...)
-	var output strings.Builder
-	cmd.Stdout, cmd.Stderr = &output, &output
-	if err := cmd.Start(); err != nil {
-		return err
-	}
-	kill := func() { _ = cmd.Process.Kill() }
-	defer context.AfterFunc(ctx, kill)()
-	defer context.AfterFunc(c.ctx, kill)()
-	if err := cmd.Wait(); err != nil {
-		return fmt.Errorf("lantern %s: %w\n%s", args[0], cmp.Or(context.Cause(c.ctx), context.Cause(ctx), err), &output)
-	}
-	return nil
+	return c.Run(ctx, append(args, "--credentials", c.Credentials(credentials.Store), "--peers", c.Peers(shard))...)
 }
 
 // foundStores founds the shards whose first node runs on this host.
@@ -102,6 +116,9 @@ func (c *Cluster) storeFlags(binary string) (flags []string) {
 			addresses = id.String() + "@" + addresses
 		}
 		flags = append(flags, "--store", addresses)
+	}
+	for _, added := range c.addedShards {
+		flags = append(flags, "--store", added)
 	}
 	return flags
 }

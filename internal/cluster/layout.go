@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"github.com/lanternwork/lantern/internal/credentials"
-	"github.com/lanternwork/lantern/internal/storeid"
 )
 
 var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
@@ -62,7 +61,7 @@ func (c *Cluster) plan() (err error) {
 	if err := c.writeRelaySecret(); err != nil {
 		return err
 	}
-	c.gatewayFlags, c.storeIDs = c.tlsFlags(), make([]storeid.ID, len(c.shards))
+	c.gatewayFlags = c.tlsFlags()
 	return c.nameStores()
 }
 
@@ -130,12 +129,15 @@ func (c *Cluster) hostsFor(role Role) []int {
 // address gives a process its ports, and a proxy if others reach it through one.
 func (c *Cluster) address(p *Process) error {
 	ip := c.cfg.Hosts[p.Host].IP
+	if c.cfg.Namespaces != nil {
+		ip = c.cfg.Namespaces.IP(p.Name)
+	}
 	tcp, err := c.ports.take(ip, 4)
 	if err != nil {
 		return err
 	}
 	p.Listen, p.Ops, p.peer = tcp[0], tcp[1], tcp[2]
-	if !ip.IsLoopback() {
+	if !ip.IsLoopback() && c.cfg.Namespaces == nil {
 		p.Ops = netip.AddrPortFrom(loopback, p.Ops.Port()) // It asks for no credentials.
 	}
 	behind, proxied := p.peer, slices.Contains(c.cfg.Isolate, Store)

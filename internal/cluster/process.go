@@ -3,6 +3,7 @@ package cluster
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/netip"
@@ -46,6 +47,7 @@ type Process struct {
 // run is one life of a process. The Process's lock guards its flags.
 type run struct {
 	os                      *os.Process
+	began                   time.Time
 	exited                  chan struct{}
 	killed, draining, ended bool
 }
@@ -76,12 +78,16 @@ func (p *Process) start(found bool) error {
 		return err
 	}
 	defer func() { _ = log.Close() }()
-	cmd := c.janitor.command(p.binary, c.arguments(p, found))
+	program, args := p.binary, c.arguments(p, found)
+	if n := c.cfg.Namespaces; n != nil {
+		program, args = "ip", n.enter(n.hostOf(p.Name), append([]string{program}, args...))
+	}
+	cmd := c.janitor.command(program, args)
 	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, c.environment(p)
 	if err := onCores(p.cores, cmd.Start); err != nil {
 		return fmt.Errorf("starting %s: %w", p.Name, err)
 	}
-	p.run = &run{os: cmd.Process, exited: make(chan struct{})}
+	p.run = &run{os: cmd.Process, began: time.Now(), exited: make(chan struct{})}
 	go p.watch(cmd, p.run)
 	return nil
 }
@@ -96,7 +102,11 @@ func (p *Process) watch(cmd *exec.Cmd, r *run) {
 	byHand := p.cluster.cfg.Manual && (err == nil || !cmd.ProcessState.Exited())
 	expected := r.killed || r.draining && err == nil || byHand
 	p.mu.Unlock()
-	if !expected {
+	switch onExit := p.cluster.cfg.OnExit; {
+	case expected:
+	case onExit != nil:
+		onExit(p, cmd.ProcessState)
+	default:
 		p.cluster.cancel(fmt.Errorf("%s exited when it should not have (%v); its log says:\n%s", p.Name, cmd.ProcessState, p.lastWords()))
 	}
 }
@@ -118,20 +128,30 @@ func (p *Process) lastWords() []byte {
 	return bytes.Join(lines[from:min(from+shown, len(lines))], []byte("\n"))
 }
 
-var probes = &http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+var probes = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 
 // isReady asks the process once.
 func (p *Process) isReady(ctx context.Context) bool {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.Ops.String()+"/readyz", nil)
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	return p.Check(ctx, "/readyz") == nil
+}
+
+// Check asks once for /livez or /readyz.
+func (p *Process) Check(ctx context.Context, path string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.Ops.String()+path, nil)
 	if err != nil {
-		return false
+		return err
 	}
 	response, err := probes.Do(request)
 	if err != nil {
-		return false
+		return err
 	}
 	_ = response.Body.Close()
-	return response.StatusCode == http.StatusOK
+	if response.StatusCode != http.StatusOK {
+		return errors.New(response.Status)
+	}
+	return nil
 }
 
 // Ready waits until the process says that it is ready, has been ended on purpose, or ctx ends.
@@ -202,6 +222,13 @@ func (p *Process) PID() (int, bool) {
 		return 0, false
 	}
 	return p.run.os.Pid, true
+}
+
+// Uptime returns how long ago the latest run began.
+func (p *Process) Uptime() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.run.began)
 }
 
 // SetBinary makes later runs use another build.

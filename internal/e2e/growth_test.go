@@ -215,7 +215,7 @@ func TestAShardThatGoesBackWithItsServersMakesNoRoom(t *testing.T) {
 			first, second, worker, gateway := g.Process("s1"), g.extra.Process("s1"), g.Process("w1"), g.Process("g1")
 			g.check(first.SaveDisk())
 			g.setShards(true, "They wait for: gateway g1, worker w1", g.first, g.second)
-			g.AddToSettings(g.extra.StoreID(0), g.second)
+			g.AddToSettings(g.extra.StoreID(0).String() + "@" + g.second)
 			g.crashAndRestart(worker)
 			g.check(worker.Ready(g.context()))
 			if copied == "while it was pending" {

@@ -123,13 +123,13 @@ func (s *Share) inject(fault scenario.Fault, order Order, c *course) (p *cluster
 		c.undo, err = p.Resume, p.Pause()
 	case fault.Do == scenario.Throttle:
 		cores := fault.To * s.coresUsed(order.Fault, p)
-		c.undo = s.meanwhile(func(ctx context.Context) error { return p.Throttle(ctx, cores) })
+		c.undo = cluster.Meanwhile(s.playing, func(ctx context.Context) error { return p.Throttle(ctx, cores) })
 	case fault.Do == scenario.Stutter:
-		c.undo = s.meanwhile(func(ctx context.Context) error { return p.Stutter(ctx, fault.Stop, fault.Period) })
+		c.undo = cluster.Meanwhile(s.playing, func(ctx context.Context) error { return p.Stutter(ctx, fault.Stop, fault.Period) })
 	case fault.Do == scenario.Steal:
 		// Each process has bursts of its own, as on a machine of its own.
 		random := rand.New(rand.NewPCG(s.cfg.Scenario.Seed+uint64(order.Fault), uint64(crc32.ChecksumIEEE([]byte(p.Name)))))
-		c.undo = s.meanwhile(func(ctx context.Context) error { return steal(ctx, p, fault.Stolen, random) })
+		c.undo = cluster.Meanwhile(s.playing, func(ctx context.Context) error { return steal(ctx, p, fault.Stolen, random) })
 	case fault.Do == scenario.Congest:
 		c.undo = func() error { return s.pool.Congest(s.ctx, load.Congestion{Media: p.Media}) }
 		err = s.pool.Congest(s.ctx, load.Congestion{Media: p.Media, Share: fault.To})
@@ -142,17 +142,6 @@ func (s *Share) inject(fault scenario.Fault, order Order, c *course) (p *cluster
 		c.undo, err = func() error { p.Heal(); return nil }, p.Isolate(fault.From)
 	}
 	return p, err
-}
-
-// meanwhile runs a fault that takes steady work, and returns the function that ends it.
-func (s *Share) meanwhile(run func(context.Context) error) (end func() error) {
-	ctx, cancel := context.WithCancel(s.playing)
-	done := make(chan error, 1)
-	go func() { done <- run(ctx) }()
-	return func() error {
-		cancel()
-		return <-done
-	}
 }
 
 // steal stops a process in bursts until ctx ends, as a hypervisor does that gives its cores to others.

@@ -1,5 +1,3 @@
-//go:build linux
-
 package cluster
 
 import (
@@ -12,9 +10,9 @@ import (
 )
 
 // DamageDisk spoils one file of a store node that is not running, and says how.
-func (n *Node) DamageDisk(random *rand.Rand) (how string, err error) {
+func (p *Process) DamageDisk(random *rand.Rand) (how string, err error) {
 	var paths []string
-	err = filepath.WalkDir(n.disk(), func(path string, entry fs.DirEntry, err error) error {
+	err = filepath.WalkDir(p.Disk(), func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			paths = append(paths, path)
 			if filepath.Ext(path) == ".wal" { // Most of the data is here.
