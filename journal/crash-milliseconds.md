@@ -170,3 +170,17 @@ so there is still no valid figure over 20 faults of each kind with HD media.
 
 **The first run may show more than starvation.** Changes went unanswered from the first isolation, at 38 s, until the end 74 s later, and 1,941 of 1,992 calls were dropped, though the machine was only 24% busy over the run.
 Its logs were not kept, so we do not know whether the servers or the generator were stuck. The five examples of `wrong_media` that we saw were late audio that was no longer due. The rest were not examined.
+
+## Browsers on an idle worker
+
+At 720p, with publisher and viewer each 80 ms away on 4 Mbit/s, and the worker to themselves:
+
+| Fault | Trials | Chromium video | Chromium audio | Firefox video | Firefox audio |
+| --- | --- | --- | --- | --- | --- |
+| None | 27 | 53 / 84 / 85 | 32 / 46 / 47 | 39 / 42 / 42 | 66 / 80 / 83 |
+| Kill | 27 | 134 / 203 / 218 | 34 / 90 / 120 | 78 / 240 / 252 | 123 / 133 / 133 |
+| Kill, as a call's first fault | 9 | 167 / 218 / 218 | 69 / 90 / 90 | 145 / 252 / 252 | 105 / 131 / 131 |
+| Pause | 27 | 164 / 220 / 251 | 71 / 100 / 120 | 154 / 260 / 261 | 179 / 207 / 228 |
+| Drain | 27 | 53 / 84 / 85 | 32 / 47 / 49 | 38 / 40 / 41 | 66 / 85 / 88 |
+
+This is `make -C sdk/js measure ONLY="720p to"`, six calls at a time on the same machine. Chromium publishes. Faults come 4 s apart, and **a crash leaves the jitter buffer deeper for longer than that,** so a call's first fault shows more.

@@ -58,3 +58,18 @@ The Go parser took 2 million inputs from the fuzzer, and the SDK's 300,000 seede
 - Frames are not bound to their sender, and replays are not refused. A worker repeats cached keyframes and resumed media by design, so a window of counters would need exceptions for those.
 - The SDK checks the frames of every stream that it negotiates. We have not tried whether a dishonest worker can make a browser play a stream that was never negotiated.
 - A browser with a wrong key keeps sending PLIs. They cost the camera 3 keyframes in 10 s early on, and then one in 8 s.
+
+## What it costs a browser
+
+| A viewer in Chromium / Firefox | In the clear | Encrypted |
+| --- | --- | --- |
+| Cores, for 2 cameras | 0.28 / 0.32 | 0.29 / 0.39 |
+| Cores, for 49 cameras | 0.83 / 1.25 | 0.87 / 1.38 |
+| From the join until all 49 play | 1.8 / 1.3 s | 1.7 / 1.8 s |
+| Longest wait for a picture, at a kill | 52 / 67 ms | 55 / 51 ms |
+| The same, at a drain | 83 / 51 ms | 53 / 51 ms |
+
+These are medians of three runs, or of six faults, from `make -C sdk/js measure`. Everything shared three cores of an AMD EPYC, with no added delay, and runs differ by more than the columns do. In the first three rows each camera sends 17 tiny frames a second.
+
+A picture comes about 0.1 s after its key. While somebody has a wrong key, her browser makes each camera that she watches send a keyframe every few seconds.
+A voice gains 13 kbit/s, or twice that with redundancy. In Go, a frame of 6,000 bytes takes about 2 µs either way (`go test -bench . ./internal/sframe`).

@@ -94,3 +94,11 @@ The gaps of 300 ms hit one or two people in a thousand, and were not traced. Oth
 | Others see that an idle person's connection has become slow | Within 5 s | Within 15 s |
 
 Stopped media, and everybody without a standby whose worker has been unheard for 1.2 s, keep their waits.
+
+## The rules that were kept
+
+| Who | Holds back |
+| --- | --- |
+| A client | It [waits longer](../docs/protocol.md#timeouts) for a pong while no handoff can be missed, and blames its worker only after its gateway has answered promptly |
+| A gateway | It sends 50 clients a second away, and two more for each who has gone within 500 ms. After 3 s of trouble it sends 200, or if it is cut off a tenth of them. It keeps a silent link to a worker until a fresh one answers, or for 5 s |
+| The store | While most clients suffer on over a fifth of the workers, and not just in one zone or host of several, none counts as [impaired](../docs/placement.md#sick-workers) |

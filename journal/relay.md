@@ -125,3 +125,8 @@ Mistakes on the way:
 | The relay answers checks itself | It would then choose paths, need to be told who has left, and report addresses to the owner: three more messages, and ICE written twice |
 | One socket for each flow toward the worker, as in TURN | No header, but no batches either, and a port for each client |
 | A relay in the gateway | A gateway's crash or upgrade would then interrupt media |
+
+## How a relay confirms an owner
+
+A relay confirms an owner by listening, and not by asking the store. It waits 0.6 s before it sends, when it starts and after a stall, and any relay that hears both owners makes the old one stop announcing.
+A relay that has served a client for a successor also tells the pool's other relays, every 250 ms. One that has stood still for 60 ms reads the announcements that wait before it sends the packets that do.

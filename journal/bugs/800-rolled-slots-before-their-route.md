@@ -7,7 +7,7 @@
 **How we traced it.** The seed passed on six cores. So we played only `long-outage` and `worker-without-gateways`, seven times in two runs, and one of them left eight viewers without a picture for 2.1 to 2.2 s.
 One viewer's tape showed a whole keyframe at 38.384 s, under an SSRC that was new to her, and the route that named it at 38.420 s. She had dropped the keyframe, and her request for another waited a second.
 
-**Cause.** Slots [roll](../../docs/protocol.md#slot-rolls) at the first crash after most store nodes have restarted, and when their indexes or picture ids would jump too far. Every other roll waits for the client's `Confirm`.
+**Cause.** Slots [roll](../../docs/protocol.md#ssrc-changes) at the first crash after most store nodes have restarted, and when their indexes or picture ids would jump too far. Every other roll waits for the client's `Confirm`.
 This one did not, because a client once could reach a successor only through its route. A standby's nomination needs no route, so media could now come first, and by a second if the gateways were frozen.
 
 The client drops what comes under an unknown SSRC, and its transport-wide feedback calls that lost. In virtual time, with two of three tiles rolled and the route 1.1 s late, the successor took a perfect link for one of 221 kbit/s and paused all three.
