@@ -154,11 +154,19 @@ Their seeds passed on an idle machine of 32 cores, once each: 3188197311 with `H
 
 ## Sharing the simulator's harness
 
-A review proposed that the audit keep only its judge. We compared the two launchers, and have not merged them yet. `audit/cluster` differs from `internal/cluster` in these ways, each of which is part of what the audit tests:
+A review proposed that the audit keep only its judge. It had a launcher of its own, `audit/cluster`, so each new role, flag or fault had to be taught to two.
+That launcher differed from `internal/cluster` in four ways, each of which is part of what the audit tests. Each became an option or a method there:
 
-- One process starts every node, each in its own network namespace, and asks for its health across that network. The simulator starts only its own host's, and keeps health ports on loopback.
-- A node that exits by itself is an incident in the record, and the run goes on. The simulator's cluster ends at once.
-- Shards are started and founded in the middle of a run.
-- Store nodes get an almost empty environment. The simulator's are told that each kill is a power cut.
+| The audit | In `internal/cluster` |
+| --- | --- |
+| Starts every node in a network namespace of its own, from one process | `Config.Namespaces`, which also cuts and drops packets |
+| Notes a node that exits by itself, and goes on | `Config.OnExit` |
+| Starts and founds shards in the middle of a run | `AddShard` |
+| Lets a killed store node find its mark again, where the simulator makes each kill a power cut | `Config.Env` |
 
-The first three need options in `internal/cluster`, after which starting, signalling and the disks of nodes can be shared. The crowds have less in common, since the audit's keeps every datagram and the simulator's only summaries.
+The faults themselves are now written once, as methods of `cluster.Process`: signals, stutters, slow syncs, and empty, old or damaged disks. What remains in `audit/faults` is the plays, which choose victims and moments.
+We kept those apart from the simulator's scenarios. A play reacts within milliseconds, as to a claim in the leader's log, while a scenario is a timetable that many machines must agree on.
+
+Three things changed in the run itself. On loopback all nodes now share 127.0.0.1, where each had an address of its own. Commands such as `lantern init` run on the clients' host. A store node learns its id from `lantern init` and its disk, and no longer from `--id`.
+
+The audit also takes the simulator's controls. A core's standstill makes a missed limit doubtful, as the clients' own lag did already. Unlike the simulator, the audit never passes on such a discount: the run is void.
