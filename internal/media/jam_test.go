@@ -39,3 +39,22 @@ func TestAViewerBehindANarrowPolicerKeepsHerSound(t *testing.T) {
 	c.run(time.Minute)
 	v.check(t, 2985)
 }
+
+// Wi-Fi loses everything for some tens of milliseconds, and now and then several times in a row.
+func TestOutagesInQuickSuccessionAreNotTakenForANarrowLink(t *testing.T) {
+	eachSeed(t, 0, func(t *testing.T, c *call, v *peer) {
+		v.down.InOrder = true
+		for range 10 {
+			for range 3 {
+				v.down.Loss = 1
+				c.run(time.Duration(20+c.random.IntN(60)) * ms)
+				v.down.Loss = 0
+				c.run(time.Duration(20+c.random.IntN(100)) * ms)
+			}
+			c.run(2 * time.Second)
+			if estimate := v.member.Quality().Estimate; estimate != 0 {
+				t.Fatalf("the link is taken to carry %d bit/s", estimate)
+			}
+		}
+	})
+}

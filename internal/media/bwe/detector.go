@@ -24,6 +24,8 @@ const (
 	busyLoss  = 0.025
 	lossAlarm = 10
 	lossCap   = 4
+	// The loss of all that was sent for shortestOutage is a radio's outage, since a narrow link lets some through. With no queue it counts as outageWeight packets.
+	shortestOutage, outageWeight = 15 * time.Millisecond, 2
 
 	// driftDivisor lets the base delay rise by 1 ms a second, faster than any two clocks part.
 	driftDivisor = 1000
@@ -122,13 +124,13 @@ func (d *detector) lossPersists(last, m mark) bool {
 	if d.excessLoss == 0 {
 		d.lossy = m.progress
 	}
-	tolerated := idleLoss
+	tolerated, excused := idleLoss, m.outage-last.outage
 	// A keyframe leaves a queue that drains, and that spills nothing.
 	draining := m.queue < last.queue-2*noise
 	if m.suspect > busyQueue && !draining {
-		tolerated = busyLoss
+		tolerated, excused = busyLoss, 0
 	}
-	excess := float64(m.lost-last.lost) - tolerated*float64(m.packets-last.packets)
+	excess := float64(m.lost-last.lost-excused) - tolerated*float64(m.packets-last.packets-excused)
 	if excess > 0 && m.suspect > longQueue && !draining {
 		excess = lossCap
 	}

@@ -47,6 +47,7 @@ type totals struct {
 	bytes         int64 // delivered
 	packets, lost int64 // of known fate
 	presumed      int64 // the part of bytes that no feedback told of
+	outage        int64 // the part of lost that outages took, beyond outageWeight each
 }
 
 func (h *history) at(sequence int64) *record { return &h.ring[sequence&int64(len(h.ring)-1)] }
@@ -108,6 +109,7 @@ func (h *history) acknowledge(status feedback.Status, now time.Duration) (sent t
 		}
 		return 0, false
 	}
+	lost := h.lost
 	for ; h.unreported < sequence; h.unreported++ {
 		if skipped := h.at(h.unreported); h.unreported >= sequence-int64(status.Missing) && h.covers(*skipped) {
 			*skipped |= lostFlag
@@ -116,6 +118,9 @@ func (h *history) acknowledge(status feedback.Status, now time.Duration) (sent t
 			// The feedback was lost or does not cover audio, which says nothing against the packet.
 			h.bytes, h.presumed = h.bytes+skipped.size(), h.presumed+skipped.size()
 		}
+	}
+	if run := h.lost - lost; run > outageWeight && h.at(sequence-1).sent(now)-h.at(sequence-run).sent(now) >= shortestOutage {
+		h.outage += run - outageWeight
 	}
 	h.unreported++
 	h.packets, h.bytes = h.packets+1, h.bytes+r.size()
