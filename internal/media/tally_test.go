@@ -84,6 +84,44 @@ func TestAPausedStreamThatOnceSkippedNumbersLosesLittleInACrash(t *testing.T) {
 	}
 }
 
+func TestASuccessorLearnsOfSkippedNumbersToo(t *testing.T) {
+	p := newTape(t, microphone)
+	p.report(p.index)
+	p.play(time.Second)
+	p.crash(100 * ms)
+	p.position += 100 * ms
+	p.play(time.Second)
+	p.index += 3
+	p.play(time.Second)
+	p.report(p.index - 3)
+	p.wait(5 * time.Second)
+	p.crash(12 * time.Second)
+	p.wait(time.Second)
+	p.report(p.index - 3)
+	p.replay()
+	if lost := p.play(5 * time.Second); lost > unloggedSpan {
+		t.Errorf("%v were lost after the wait", lost)
+	}
+}
+
+func TestASuccessorDoesNotTakeACountThatStopsForSkippedNumbers(t *testing.T) {
+	p := newTape(t, microphone)
+	counted := p.index
+	p.report(counted)
+	p.wait(time.Second)
+	p.crash(100 * ms)
+	p.position += 1100 * ms
+	p.play(time.Second)
+	p.report(counted)
+	p.wait(5 * time.Second)
+	p.uncommitted = true
+	p.play(2 * time.Second)
+	p.crash(0)
+	p.wait(time.Second)
+	p.report(counted)
+	p.replay()
+}
+
 func TestNoSenderReportLetsAReplayIn(t *testing.T) {
 	for name, c := range map[string]struct{ live, miscounts bool }{
 		"a recorded one": {}, "a live one": {live: true}, "one that counts no packets": {live: true, miscounts: true},

@@ -10,6 +10,8 @@
 An earlier trial wanted two reports with the same shortfall, and so missed a skip just before a pause.
 
 **Cost.** A sender that skips once is likely to do so again while the owner cannot log, and each such number lets one more packet be replayed. The promises already list that limit.
-An owner that has inherited a stream by a crash learns of no new skips, since a report may then be a replay.
+
+**Again after a crash.** An owner that had inherited the stream learned of no skips, since a report might be a replay. On real processes, a sender that skipped three numbers after its room's first crash lost 8.4 s at the second.
+Such an owner now takes a report that was made after the takeover, and that counts all that the log had as well as all that came since. `TestASuccessorLearnsOfSkippedNumbersToo` failed before.
 
 **Test.** `TestAPausedStreamThatOnceSkippedNumbersLosesLittleInACrash` has lost its mark, and now also replays all that was sent. It was not tried on real processes.

@@ -63,7 +63,7 @@ func resumeInbound(from *logpb.Inbound, now time.Duration) *inbound {
 		newest:  logged, logged: logged, labelled: true, committed: true, paused: from.Paused, punctual: now, replayGuard: replayGuard{unproven: true},
 		opening:  opening{from.OpenTrack, time.Duration(from.OpenUs) * time.Microsecond, uint16(from.Duration)},
 		stoppage: stoppage{stopped: from.Stopped, silentAt: silentAt, doubt: doubt},
-		tally:    tally{first: from.FirstIndex, offset: offset, logged: offset},
+		tally:    tally{first: from.FirstIndex, earlier: uint32(from.Index + 1 - from.FirstIndex), offset: offset, logged: offset},
 	}
 }
 

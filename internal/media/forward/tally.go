@@ -22,6 +22,8 @@ type tally struct {
 	// came counts the stream's packets under this owner, and raised says that the log has yet to hear of a higher first.
 	came   uint32
 	raised bool
+	// earlier is how many the log says that the sender had counted before this owner.
+	earlier uint32
 	// newFrom is an index that the stream had not reached at the takeover, or 0.
 	newFrom uint64
 }
@@ -32,16 +34,20 @@ func (in *inbound) noteReport(made time.Duration, packets uint32, now time.Durat
 	if in.layer == nil || in.rtx || !in.layer.track.publisher.standard() {
 		return
 	}
-	if !in.unproven && !in.layer.track.publisher.uplink.inherited {
-		t.noteSkips(packets, in.indexes.Highest())
+	margin := farLate + (now-in.logged.at)/wallClockDrift
+	fresh := t.offset != 0 && made+t.offset > in.layer.track.room.started+margin
+	switch {
+	case in.unproven:
+	case !in.layer.track.publisher.uplink.inherited:
+		t.noteSkips(packets, 0, in.indexes.Highest())
+	case fresh: // Any other may be a replay.
+		t.noteSkips(packets, t.earlier, in.indexes.Highest())
 	}
 	// ffmpeg reports before its first packet, and then not for 5 s.
 	next, begun := t.first+uint64(packets), in.newest.at != 0
 	complete := !begun || t.first != 0 && next > in.indexes.Highest()
 	switch {
 	case in.unproven:
-		margin := farLate + (now-in.logged.at)/wallClockDrift
-		fresh := t.offset != 0 && made+t.offset > in.layer.track.room.started+margin
 		if complete && fresh {
 			t.newFrom = cmp.Or(t.newFrom, next)
 		}
@@ -57,8 +63,8 @@ func (in *inbound) noteReport(made time.Duration, packets uint32, now time.Durat
 }
 
 // noteSkips takes a report's count. One that covers all that came, and still falls short of the highest index, is from a sender that has skipped some.
-func (t *tally) noteSkips(packets uint32, highest uint64) {
-	if t.first != 0 && t.came > 0 && packets >= t.came && t.first+uint64(packets) <= highest {
+func (t *tally) noteSkips(packets, earlier uint32, highest uint64) {
+	if t.first != 0 && t.came > 0 && packets >= earlier+t.came && t.first+uint64(packets) <= highest {
 		t.first, t.raised = highest+1-uint64(packets), true
 	}
 }
