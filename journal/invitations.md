@@ -19,10 +19,8 @@ During an upgrade, a pass from an old worker has no invitation, and opened no lo
 
 - Holding her seat in both rooms needs news of her arrival, which was the old mechanism. Turning back is now rare, since a full room refuses before she leaves.
 - Keeping the old way during an upgrade would have kept all of its code. A move is refused for a retry until the upgrade is finished.
-- Replacing all of a room's record by the pass would let her shed a mute by passing through another room. So only what she had brought is dropped, and only if she took it along.
 
 **The price.** A move takes one more commit and two more commands. Two full rooms cannot swap people. A move that fails after its invitations holds their seats for 5 minutes, though a repeat uses them again.
 Somebody who must turn back to a room that has filled up loses her call. If two rooms move one identity to the same room at once, only the device that was asked for last gets in, and the other turns back.
 
-**What is not done.** A room's own decisions about her are still merged with those of her pass, grant by grant and by their dates. The lists of absent people are not yet one record for each identity.
-`invitations_test.go` in `seeded` has the tests.
+What goes with her, and how long a pass lasts, are in [copy-and-never-merge.md](copy-and-never-merge.md). `invitations_test.go` in `seeded` has the tests.

@@ -100,6 +100,8 @@ type gateway struct {
 	maxGoodbyes int32
 	// passingRefusals paces the log lines for joins that may be tried again.
 	passingRefusals *rate.Limiter
+	// unverifiedRepeats paces the joins that go on without a good token.
+	unverifiedRepeats *rate.Limiter
 	// couriers has the dial of each failed worker that is being passed evictions, by its address.
 	couriers sync.Map
 }
@@ -199,6 +201,7 @@ func start(ctx context.Context, cfg Config, conns *connections, backlog backlog)
 	g := &gateway{ctx: ctx, connections: conns, credentials: cfg.Credentials, turn: cfg.TURN, backlog: backlog}
 	g.clients = &clients{open: map[*client]struct{}{}}
 	g.passingRefusals = rate.NewLimiter(passingRefusalsRate, passingRefusalsBurst)
+	g.unverifiedRepeats = rate.NewLimiter(unverifiedRate, unverifiedBurst)
 	g.maxGoodbyes = cmp.Or(cfg.maxGoodbyes, maxGoodbyes)
 	g.rooms = newRooms(g)
 	g.fleet = newFleet(g)

@@ -8,10 +8,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/gateway"
 	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/internal/shardlist"
+	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
 )
@@ -317,5 +320,16 @@ func TestAGuestsLeaveReachesTheOwner(t *testing.T) {
 		if got := r.workers[0].next(); got.GetRequest().GetChange().GetLeave() == nil {
 			t.Errorf("the owner gets %v", got)
 		}
+	})
+}
+
+func TestAPassWithAnInvitationMakesNoRoom(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		set, err := credentials.Load(filepath.Join(r.secrets, string(credentials.Gateway)))
+		must(t, err)
+		pass, err := proto.Marshal(&logpb.Pass{From: "a", To: "r", Invited: true, UntilUs: 1, Participant: &signalpb.Participant{Identity: "ada"}})
+		must(t, err)
+		r.retry(r.dial(), &signalpb.Join{Pass: set.Seal(pass, []byte("\x00pass"))}).closed(signalpb.Error_CODE_FORBIDDEN)
+		r.wantNoRoom()
 	})
 }

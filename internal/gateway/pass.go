@@ -32,11 +32,13 @@ func (g *gateway) byPass(m *signalpb.Join) (*permit, error) {
 		}
 		return nil, errors.New("the pass is not one of this cluster's, or its key was retired")
 	}
-	p := &permit{expired: time.Now().UnixMicro() >= pass.ExpiresUs}
-	if previous := m.GetPrevious(); p.expired && previous.GetLife() != 0 && previous.GetParticipant() != 0 {
+	hasToken := false
+	if previous := m.GetPrevious(); previous.GetLife() != 0 && previous.GetParticipant() != 0 {
 		claims, err := g.verify(m.GetToken())
-		p.expired = err != nil || claims.Identity != pass.Participant.GetIdentity()
+		hasToken = err == nil && claims.Identity == pass.Participant.GetIdentity()
 	}
+	// The rooms' logs decide how long a pass lasts, unless it is of version 5.
+	p := &permit{expired: pass.UntilUs == 0 && !hasToken && time.Now().UnixMicro() >= pass.ExpiresUs}
 	if p.expired && !m.GetRetry() {
 		return nil, errors.New("the pass that came with the move has expired")
 	}
@@ -47,6 +49,7 @@ func (g *gateway) byPass(m *signalpb.Join) (*permit, error) {
 		p.life = pass.FromLife
 	}
 	p.room, p.admission = pass.To, joining.AdmissionBy(pass)
+	p.admission.HasToken = hasToken
 	switch claims, found := g.newerToken(m, pass); {
 	case !found:
 	case claims.Room == pass.To:

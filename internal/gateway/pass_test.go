@@ -42,6 +42,23 @@ func TestAnExpiredPassOnlyContinuesAStayWithItsHoldersToken(t *testing.T) {
 	})
 }
 
+func TestNoGatewaysClockJudgesAPassThatItsLogsDo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := gatewayWithKeys(t)
+		pass := (&localRoom{g: g, name: "a"}).Pass(&logpb.Pass{To: "b", UntilUs: 1, Participant: &signalpb.Participant{Identity: "ada"}})
+		time.Sleep(time.Hour) // That stands for the next gateway's clock.
+		signed, _ := token.Sign(g.tokenKeys()[0], token.Claims{Room: "a", Identity: "ada", Expires: time.Now().Add(time.Minute)})
+		stay := &signalpb.PreviousStay{Life: 1, Participant: 1}
+		for join, hasToken := range map[*signalpb.Join]bool{
+			{Pass: pass}: false, {Pass: pass, Token: signed}: false, {Pass: pass, Previous: stay}: false, {Pass: pass, Previous: stay, Token: signed}: true,
+		} {
+			if p, err := g.byPass(join); err != nil || p.expired || p.admission.HasToken != hasToken {
+				t.Errorf("%v gives %+v, %v", join, p, err)
+			}
+		}
+	})
+}
+
 func gatewayWithKeys(t *testing.T) *gateway {
 	folder := t.TempDir()
 	if err := credentials.Init(folder); err != nil {

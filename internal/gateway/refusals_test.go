@@ -92,6 +92,9 @@ func TestAJoinThatMayCommitIsNotRefusedForItsRetiredKey(t *testing.T) {
 		if m, _ := r.repeatWithRetiredKey(t, first, "other").receive(); !m.GetClosed().GetUndecided() {
 			t.Errorf("a repeat that finds no room is told %v", m)
 		}
+		if !r.store.refusesJoin.Load() {
+			t.Error("the store was not told of that refusal, so the first try could make the room")
+		}
 	})
 }
 

@@ -8,6 +8,9 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
+// A gateway passes on unverifiedRate such repeats a second, after unverifiedBurst. Anybody can send them, and the store remembers each.
+const unverifiedRate, unverifiedBurst = 100, 1000
+
 // joinUnverified takes a join whose token is no good here. If it is a repeat, another gateway may have accepted that token,
 // as before its key was retired. So it goes on by its secret alone, as a resume does, and only the room's name is taken from the token.
 func (c *client) joinUnverified(m *signalpb.Join, why error) (name string, hello session.Hello, problem *signalpb.Error) {
@@ -15,12 +18,12 @@ func (c *client) joinUnverified(m *signalpb.Join, why error) (name string, hello
 	if !m.GetRetry() {
 		return "", hello, problem
 	}
-	// Only the log could make the refusal certain, and nobody unverified may write to that.
+	// Only the log can make the refusal certain, and it takes few of these.
 	problem.Undecided, problem.Message = true, problem.Message+"; an earlier try of this join may still get in"
 	claims := jwt.MapClaims{}
 	_, _, err := jwt.NewParser().ParseUnverified(m.GetToken(), claims)
 	name, _ = claims["room"].(string)
-	if err != nil || c.checkHello(name, m.GetSecret()) != nil {
+	if err != nil || c.checkHello(name, m.GetSecret()) != nil || !c.g.unverifiedRepeats.Allow() {
 		return "", hello, problem
 	}
 	admission := &clusterpb.Admission{Retry: true, TakesMissed: m.AgeMs != nil}

@@ -2,6 +2,7 @@ package room
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -31,6 +32,7 @@ func (d decision) aboutAbsent(identity string, change *signalpb.Change) *signalp
 func (d decision) grantAbsent(identity string, change *signalpb.GrantsChange) *signalpb.Error {
 	guest, departed := d.Guest(identity), d.Departed(identity)
 	override := overridden(cmp.Or(guest.GetGrants(), departed.GetGrants()), departed.GetOverride(), change)
+	override.WhileAway = slices.Compact(slices.Sorted(slices.Values(append(override.WhileAway, grantsIn(change)...))))
 	if d.AwaitsHidden(identity) {
 		if refusal := d.CheckCap(identity, changed(cmp.Or(guest.GetGrants(), override.Signed), override.Change)); refusal != nil {
 			return refusal
@@ -50,13 +52,8 @@ func (d decision) takesFromForgotten(change *signalpb.GrantsChange) bool {
 
 // givesAnew reports whether a change gives a grant of which an earlier override, which may be nil, says nothing.
 func givesAnew(change *signalpb.GrantsChange, earlier *logpb.Override) bool {
-	before := joining.SetTimes(earlier)
-	for grant := range given(&logpb.Override{Change: change}) {
-		if before[grant] == 0 {
-			return true
-		}
-	}
-	return false
+	before := grantsIn(earlier.GetChange())
+	return grantsIn(part(change, func(grant string, gives bool) bool { return gives && !slices.Contains(before, grant) })) != nil
 }
 
 func (d decision) barAbsent(identity string) {

@@ -2,11 +2,7 @@ package room
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -37,17 +33,17 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 	if len(secret) != SecretSize {
 		return nil, refuse(signalpb.Error_CODE_INVALID, "the secret must have %d bytes", SecretSize)
 	}
-	who := proto.CloneOf(admission.GetParticipant())
-	if err := CheckJoin(who, admission.GetTransport()); err != nil {
+	identity := admission.GetParticipant().GetIdentity()
+	if err := CheckJoin(admission.GetParticipant(), admission.GetTransport()); err != nil {
 		return nil, refuse(signalpb.Error_CODE_INVALID, "%v", err)
 	}
 	if refusal := s.checkServable(admission.GetTransport()); refusal != nil {
 		return nil, refusal
 	}
-	if s.recordings.Stray(who.Identity) { //mutant:stray-recorder
+	if s.recordings.Stray(identity) { //mutant:stray-recorder
 		return nil, refuse(signalpb.Error_CODE_FORBIDDEN, "the identity is that of a recorder, whose recording has stopped or has gone to another")
 	}
-	if s.Barred(who.Identity, admission.IssuedUs, now) {
+	if s.Barred(identity, admission.IssuedUs, now) {
 		return nil, refuse(signalpb.Error_CODE_FORBIDDEN, "you were removed from the room, and the token was not issued after that")
 	}
 	// A gateway that was paused or cut off passes on joins that others have long since served.
@@ -57,64 +53,55 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 	if s.PassOfStay(admission) != nil {
 		return nil, refuse(signalpb.Error_CODE_GONE, "the participant has been moved")
 	}
-	departed, signedKeys := s.LastSession(who.Identity), slices.Sorted(maps.Keys(who.Attributes))
-	grants, override := carriedGrants(departed, admission)
-	pass, rejoinedAs := lineage(admission, departed)
-	var brought *logpb.Former
-	if admission.Pass != nil {
-		var refusal *signalpb.Error
-		brought, refusal = s.bring(admission, departed, now)
-		if refusal != nil {
-			return nil, refusal
-		}
-		if admission.Previous == nil {
-			grants, override = arrivalGrants(brought, departed.GetOverride(), admission)
-		} else {
-			grants, override = continuedGrants(brought, admission)
-		}
-		departed, signedKeys = brought, admission.Pass.SignedKeys
-		if rejoinedAs != nil {
-			who.Name, who.Attributes, signedKeys = rejoinedAs.Name, rejoinedAs.Attributes, slices.Sorted(maps.Keys(rejoinedAs.Attributes))
-		}
+	e, refusal := s.entrantOf(admission, now)
+	if refusal != nil {
+		return nil, refusal
 	}
+	who, grants := e.who, e.grants
 	offered, refusal := s.judgeOffer(admission, grants)
 	if refusal != nil {
 		return nil, refusal
 	}
-	if wait, refusal := s.Screen(secret, admission, grants, s.opensDoor(admission.Pass) && !brought.Removed); refusal != nil {
+	if wait, refusal := s.Screen(secret, admission, grants, s.opensDoor(admission.Pass, now) && !e.record.Removed); refusal != nil {
 		return nil, refusal
 	} else if wait {
 		return s.EnterWaitingRoom(secret, admission, grants)
 	}
 	var entries []*logpb.Entry
-	if earlier := s.byIdentity[who.Identity]; earlier != 0 {
+	if earlier := s.byIdentity[identity]; earlier != 0 {
 		entries = append(entries, s.Dismiss(earlier, signalpb.Leave_REASON_REPLACED))
-	} else if len(s.members)+s.SeatsHeld(who.Identity) >= MaxParticipants {
+	} else if len(s.members)+s.SeatsHeld(identity) >= MaxParticipants {
 		return nil, joining.RoomFull(MaxParticipants)
 	}
 	credentials := &logpb.Credentials{
-		SecretHash: joining.HashSecret(secret), Grants: grants, Override: override, Transport: admission.Transport,
+		SecretHash: joining.HashSecret(secret), Grants: grants, Override: e.override, Transport: admission.Transport,
 		IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, AskedUs: admission.AskedUs, //mutant:join-time
 		Continues: joining.Continued(admission.Previous), ContinuesLife: admission.Previous.GetLife(), DatesJoins: admission.TakesMissed,
-		Admitted:   grants.GetHidden() && s.Admitted(who.Identity),
-		SignedKeys: signedKeys, EditableAttributes: admission.EditableAttributes, DelayUs: admission.DelayUs, Pass: pass,
+		Admitted:   grants.GetHidden() && s.Admitted(identity),
+		SignedKeys: e.signedKeys, EditableAttributes: admission.EditableAttributes, DelayUs: admission.DelayUs, Pass: e.pass,
 	}
 	who.Id, who.Grants = s.lastID+1, cmp.Or(grants, &signalpb.Grants{})
-	_, imposed := carriedRulings(departed, credentials, who.Attributes)
-	if brought != nil && rejoinedAs == nil {
-		maps.DeleteFunc(imposed, func(key, _ string) bool { return showsRuling(admission, key, brought.Rulings[key]) })
-	}
-	// An empty value only reserves its key, so the merge drops it.
-	who.Attributes = merged(who.Attributes, imposed)
+	who.Attributes = e.attributes(credentials, admission.Pass)
 	if err := CheckAttributes(who.Attributes); err != nil {
 		return nil, refuse(signalpb.Error_CODE_LIMIT, "with those that the admin API set, %v", err)
 	}
-	entries = append(entries, s.NoteEntered(secret, admission, &logpb.Entry{
+	joined := &logpb.Entry{
 		Event:       &signalpb.Event{Actor: who.Id, Kind: &signalpb.Event_Joined{Joined: who}},
 		Detail:      &logpb.Entry_Credentials{Credentials: credentials},
 		ClockSkewUs: admission.ClockSkewUs,
-		Brought:     brought,
-		RejoinedAs:  rejoinedAs,
-	}))
-	return append(entries, offered...), nil
+		RejoinedAs:  e.rejoinedAs,
+	}
+	if e.brought {
+		joined.Brought = e.record
+	}
+	return append(append(entries, s.NoteEntered(secret, admission, joined)), offered...), nil
+}
+
+func (s *State) entrantOf(admission *clusterpb.Admission, now time.Duration) (entrant, *signalpb.Error) {
+	identity := admission.Participant.Identity
+	if admission.Pass == nil {
+		return byToken(admission, s.LastSession(identity)), nil
+	}
+	e, refusal := byPass(admission, s.LastSession(identity))
+	return e, cmp.Or(refusal, s.CheckRemoval(identity, now), s.CheckPass(admission))
 }

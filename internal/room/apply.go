@@ -268,7 +268,7 @@ func (s *State) applyLeave(left *signalpb.Leave, entry *logpb.Entry) {
 			s.ApplyPass(&logpb.KeptPass{SecretHash: held.GetSecretHash(), Pass: s.passOf(m, left.To, entry.TimeUs), UntilUs: entry.TimeUs + joining.PassMemory.Microseconds()})
 			s.ApplyMovedOn(left.Identity)
 		}
-		s.ApplyDeparture(m).MovedOn = left.To != "" && s.Version() >= version.Invitations
+		s.ApplyDeparture(m)
 		s.remove(m)
 	}
 	switch departed := s.RecentlyDeparted(left.Identity); {

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/lanternwork/lantern/internal/names"
 	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/internal/room/recording"
@@ -134,41 +132,21 @@ func (s *State) passOf(m *logpb.Member, to string, nowUs int64) *logpb.Pass {
 	decided := joining.RecordOf(m)
 	decided.Participant, decided.Silenced, decided.Rulings = m.Participant.Id, silencedSources(m), portableRulings(m)
 	decided.Pass, decided.RejoinedAs = 0, nil
-	return &logpb.Pass{
+	pass := &logpb.Pass{
 		To: to, FromLife: uint64(s.MeetingID()), Participant: who, Decided: decided, MovedUs: s.WallUs(nowUs),
-		Invited: to != "" && s.Version() >= version.Invitations,
-		Grants:  cmp.Or(m.Override.GetSigned(), m.Credentials.GetGrants()), SignedKeys: signedKeys(m), EditableAttributes: m.Credentials.GetEditableAttributes(),
+		Grants: cmp.Or(m.Override.GetSigned(), m.Credentials.GetGrants()), SignedKeys: signedKeys(m), EditableAttributes: m.Credentials.GetEditableAttributes(),
 	}
+	if s.Version() >= version.Invitations {
+		pass.Invited, pass.UntilUs = to != "", nowUs+joining.MoveLife.Microseconds()
+	}
+	return pass
 }
 
-// opensDoor is OpensDoor, but also takes a pass of version 5 during the upgrade. That has only its date to show which meeting it is for.
-func (s *State) opensDoor(pass *logpb.Pass) bool {
-	uninvited := pass != nil && !pass.Invited && !joining.LeadsBack(pass) && s.Version() < version.Invitations
-	return s.OpensDoor(pass) || uninvited && s.WallUs(s.history().Ended.GetTimeUs()) <= pass.MovedUs
-}
-
-// bring returns what holds for somebody who joins with a pass, given the room's own record of her, which may be nil.
-func (s *State) bring(admission *clusterpb.Admission, local *logpb.Former, now time.Duration) (*logpb.Former, *signalpb.Error) {
-	if local != nil && admission.Previous == nil {
-		local = proto.CloneOf(local)
-		local.Override = awaiting(local, admission)
-	}
-	brought, refusal := joining.Bring(admission, local)
-	return brought, cmp.Or(refusal, s.CheckRemoval(admission.Participant.Identity, now), s.CheckPass(admission))
-}
-
-// lineage returns the pass that began the stay which a join begins or continues, or 0. If a token has continued that stay,
-// it also returns whom that described, since the pass must not bring back what it replaced. Last is the identity's last stay, or nil.
-func lineage(admission *clusterpb.Admission, last *logpb.Former) (pass uint64, rejoinedAs *signalpb.Participant) {
-	switch who := admission.Participant; {
-	case admission.Pass != nil && admission.Previous != nil:
-		return joining.PassID(admission.Pass), last.GetRejoinedAs()
-	case admission.Pass != nil:
-		return joining.PassID(admission.Pass), nil
-	case admission.Previous != nil && last.GetPass() != 0:
-		return last.Pass, &signalpb.Participant{Name: who.Name, Attributes: who.Attributes}
-	}
-	return 0, nil
+// opensDoor is OpensDoor, but also takes a pass of version 5, which has no invitation. It is surely for this meeting if none has ended in its life.
+func (s *State) opensDoor(pass *logpb.Pass, now time.Duration) bool {
+	uninvited := pass != nil && !pass.Invited && !joining.LeadsBack(pass)
+	lastEnd := s.history().Ended
+	return s.OpensDoor(pass) || uninvited && (lastEnd == nil || lastEnd.TimeUs < (now-joining.MoveLife).Microseconds())
 }
 
 // TakeMovers decides another room's question. The entry is nil if it changes nothing.
@@ -198,16 +176,4 @@ func RefuseMovers(question *clusterpb.Invite, why *signalpb.Error) *clusterpb.In
 // UpgradeUnderWay refuses a move while either room may have an owner that knows no invitations.
 func UpgradeUnderWay() *signalpb.Error {
 	return retryLater(refuse(signalpb.Error_CODE_UNAVAILABLE, "nobody can be moved to another room until the cluster's upgrade is finished"))
-}
-
-// showsRuling reports whether a pass's attributes already allow for a key's ruling: the pass has
-// brought it, or it is a deletion from before the move, which left her free to set the key herself.
-// At a rejoin only the second counts, since a moderator may have changed a ruling's value and kept its date.
-func showsRuling(admission *clusterpb.Admission, key string, ruling *logpb.Ruling) bool {
-	pass := admission.Pass
-	ofPass := pass.Decided.GetRulings()[key]
-	herOwn := ofPass.GetValue() == "" && !slices.Contains(pass.SignedKeys, key)
-	freedBefore := ruling.GetValue() == "" && ruling.GetCutoffUs() < pass.MovedUs
-	justBrought := admission.Previous == nil && ofPass.GetCutoffUs() == ruling.GetCutoffUs()
-	return justBrought || freedBefore && herOwn
 }

@@ -29,19 +29,20 @@ func TestABreakoutsTokenLiftsNoMuteOfTheClass(t *testing.T) {
 	})
 }
 
-func TestAMuteThatABreakoutLiftedStaysLiftedAfterAReloadThere(t *testing.T) {
+func TestAMuteMustBeLiftedInTheRoomThatMadeIt(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		b, ada := a.next("b"), a.join(a.follower("ada"))
-		a.about("ada", `grants{microphone:false message:false}`)
-		ada.sendTo(b)
-		b.about("ada", `grants{microphone:true}`)
-		ada = b.reloadAsModerator().sendTo(a)
-		expect(t, "she may talk, and write", fmt.Sprint(ada.mayTalk(), ada.attached.Grants.GetMessage()), "true false")
-
 		a.about("ada", `grants{microphone:false}`)
 		ada.sendTo(b)
+		b.about("ada", `grants{microphone:true}`)
+		ada = b.reloadAsModerator()
+		expect(t, "she may talk in the breakout", ada.mayTalk(), true)
+		ada = ada.sendTo(a)
+		expect(t, "she may talk in the class", ada.mayTalk(), false)
+
+		ada.sendTo(b)
 		a.w.Run(time.Second)
-		expect(t, "that also lifts the class's next mute", b.join(b.follower("ada")).sendTo(a).mayTalk(), false)
+		expect(t, "she may talk after another trip", b.join(b.follower("ada")).sendTo(a).mayTalk(), false)
 	})
 }
 
@@ -148,7 +149,7 @@ func TestAPassBringsBackNoAttributeThatWasDeletedAfterItsMove(t *testing.T) {
 	})
 }
 
-func TestComingThroughALobbyAgainShedsNoMute(t *testing.T) {
+func TestComingThroughALobbyAgainShedsNoMuteOfTheRoomsOwn(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		lobby, b := a.next("lobby"), a.next("b")
 		comeAgain := func() *deskSession {
@@ -159,7 +160,7 @@ func TestComingThroughALobbyAgainShedsNoMute(t *testing.T) {
 		lobby.about("ada", `grants{microphone:false}`)
 		ada.sendTo(a).ask(`leave{}`)
 		ada = comeAgain()
-		expect(t, "she has shed the lobby's mute", ada.mayTalk(), false)
+		expect(t, "she has shed the mute of the lobby's last meeting", ada.mayTalk(), true)
 
 		a.about("ada", `grants{microphone:false}`)
 		ada = ada.sendTo(b)

@@ -527,3 +527,27 @@ func TestATokenFromJustAfterARemovalGetsInThoughTheShardsClockIsALittleFast(t *t
 		expect(t, "her new token", d.join(fresh).closed, nil)
 	})
 }
+
+func TestARemovalTellsAnAppsClockFromAShards(t *testing.T) {
+	for _, c := range []struct{ shardLag, appLead time.Duration }{{3 * time.Second, 0}, {300 * ms, 0}, {-3 * time.Second, 2 * time.Second}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				for _, sw := range d.w.Workers {
+					sw.Wall = func() time.Time { return d.w.clock().Add(c.shardLag) }
+				}
+				sign := func() *clusterpb.Admission {
+					token := d.pass("eve")
+					token.IssuedUs, token.ClockSkewUs = d.w.clock().Add(c.shardLag+c.appLead).UnixMicro(), c.shardLag.Microseconds()
+					return token
+				}
+				d.join(sign())
+				spare := sign()
+				d.command(&clusterpb.Command{Identity: "eve", Change: changeOf(`leave {}`), ClockSkewUs: c.shardLag.Microseconds()})
+				d.w.Run(50*ms + c.appLead)
+				fresh := sign()
+				expect(t, "her spare token", d.join(spare).closed.GetCode(), forbidden)
+				expect(t, "her new token", d.join(fresh).closed, nil)
+			})
+		})
+	}
+}

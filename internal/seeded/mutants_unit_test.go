@@ -81,7 +81,11 @@ var unitMutants = []struct {
 	{"a resume gets the pass", "seeded", "TestAPassWaitsThroughHandoffsAndTheMeetingsEnd", edits{mutate.Skip("pass-at-resume")}},
 	{"a pass keeps the log", "seeded", "TestAPassWaitsThroughHandoffsAndTheMeetingsEnd", edits{mutate.False("pass-keeps-log")}},
 	{"a pass needs its invitation", "seeded", "TestAPassStartsNoEndedBreakoutThatNoInquiryHasReached", edits{mutate.True("invitation")}},
-	{"an old pass undoes no decision", "seeded", "TestTwoRoomsDecisionsAreMergedGrantByGrant", edits{mutate.False("pass-undoes-nothing"), mutate.False("newer-grant-holds")}},
+	{"a pass lifts no denial of the room's own", "seeded", "TestARoomsOwnDenialsHoldOnTopOfAPass", edits{mutate.False("own-denials")}},
+	{"a pass undoes no decision from while she was away", "seeded", "TestAClassCanLiftItsMuteWhileSheIsInABreakout", edits{mutate.False("decided-while-away")}},
+	{"a pass sheds no ruling of the room's own", "seeded", "TestAReloadInABreakoutShedsNoAttributeThatTheClassSet", edits{mutate.False("own-rulings")}},
+	{"a pass lapses", "seeded", "TestAPassLastsAsLongAsItsRoomsLogsSay", edits{mutate.False("pass-lapses")}},
+	{"an unverified repeat's refusal is logged", "seeded", "TestAnUnverifiedRepeatsRefusalOutlastsItsOwner", edits{mutate.False("log-unverified")}},
 	{"a successor finishes a move", "room", "TestASuccessorOwesTheRestOfAMove", edits{mutate.Value("finish-moves", "nil")}},
 
 	// Witnesses.

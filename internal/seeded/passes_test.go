@@ -38,21 +38,100 @@ func TestABreakoutsDecisionsHoldThoughTheAppsClockIsAhead(t *testing.T) {
 	})
 }
 
-func TestTwoRoomsDecisionsAreMergedGrantByGrant(t *testing.T) {
+func TestARoomsOwnDenialsHoldOnTopOfAPass(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		b := a.next("b")
-		a.join(a.follower("ada")).ask(`leave{}`)
+		a.join(a.follower("ada"))
 		a.about("ada", `grants{microphone:false subscribe:true}`)
 		ada := b.join(b.follower("ada"))
 		b.about("ada", `grants{subscribe:false}`)
 		ada = ada.sendTo(a)
 		expect(t, "she may talk or listen", ada.mayTalk() || ada.attached.Grants.Subscribe, false)
+	})
+}
+
+func TestAClassCanLiftItsMuteWhileSheIsInABreakout(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b, ada := a.next("b"), a.join(a.follower("ada"))
+		a.about("ada", `grants{microphone:false message:false}`)
+		ada = ada.sendTo(b)
+		a.about("ada", `grants{microphone:true}`)
+		a.crash()
+		ada = ada.sendTo(a)
+		expect(t, "she may talk, and write", fmt.Sprint(ada.mayTalk(), ada.attached.Grants.GetMessage()), "true false")
 
 		ada = ada.sendTo(b)
-		b.about("ada", `grants{microphone:true}`)
-		a.about("ada", `grants{subscribe:true}`)
-		ada = ada.sendTo(a)
-		expect(t, "she may talk and listen", ada.mayTalk() && ada.attached.Grants.Subscribe, true)
+		b.about("ada", `grants{microphone:false}`)
+		expect(t, "that also lifts the breakout's next mute", ada.sendTo(a).mayTalk(), false)
+	})
+}
+
+func TestNoRoomsClockOrdersItsDecisionsAgainstAnothers(t *testing.T) {
+	for _, ahead := range []time.Duration{-time.Minute, time.Minute} {
+		t.Run(ahead.String(), func(t *testing.T) {
+			atDesk(t, func(a *desk) {
+				b, token := a.next("b"), a.follower("ada")
+				token.IssuedUs -= time.Hour.Microseconds()
+				ada := a.join(token)
+				a.about("ada", `grants{moderate:true}`)
+				a.about("ada", `attributes{values{key:"role" value:"leader"} values{key:"hand" value:""}}`)
+				ada = ada.sendTo(b)
+				b.about("ada", `grants{moderate:false}`)
+				b.about("ada", `attributes{values{key:"role" value:"pupil"}}`)
+				ada.ask(`attributes{values{key:"hand" value:"up"}}`)
+				b.moveAll(a.room)
+
+				// The breakout's dates are those of a shard whose clock is wrong.
+				pass := ada.moved
+				pass.MovedUs += ahead.Microseconds()
+				pass.Decided.Override.TimeUs += ahead.Microseconds()
+				pass.Decided.Rulings["role"].CutoffUs += ahead.Microseconds()
+				back := a.join(a.byPass(pass, b))
+				expect(t, "her attributes, and whether she moderates", fmt.Sprint(back.shown().GetAttributes(), back.attached.Grants.Moderate), "map[hand:up role:pupil] false")
+				back = back.rejoinShowing(ada, token.Grants)
+				expect(t, "those after a rejoin", fmt.Sprint(back.shown().GetAttributes(), back.attached.Grants.Moderate), "map[hand:up role:pupil] false")
+			})
+		})
+	}
+}
+
+func TestAReloadInABreakoutShedsNoAttributeThatTheClassSet(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b := a.next("b")
+		host := func(d *desk) *clusterpb.Admission {
+			token := d.signed("ada", "role", "host")
+			token.Transport.FollowsMoves = true
+			return token
+		}
+		forBreakout := host(b)
+		a.join(host(a))
+		a.about("ada", `attributes{values{key:"role" value:"pupil"}}`)
+		a.moveAll("b")
+		expect(t, "her role", b.join(forBreakout).sendTo(a).shown().GetAttributes()["role"], "pupil")
+	})
+}
+
+func TestAPassLastsAsLongAsItsRoomsLogsSay(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b := a.next("b")
+		people := map[string]*deskSession{}
+		for _, identity := range []string{"early", "late", "rejoining"} {
+			people[identity] = a.join(a.follower(identity))
+		}
+		b.join(b.pass("host"))
+		a.admin(`policy{empty_timeout:3600}`)
+		a.moveAll("b")
+		again := b.byPass(people["rejoining"].moved, a)
+		again.Previous = b.join(b.byPass(people["rejoining"].moved, a)).stay()
+
+		a.w.Run(joining.MoveLife - time.Minute)
+		expect(t, "turning back in time", a.join(a.byPass(people["early"].moved, a)).closed, nil)
+		a.w.Run(2 * time.Minute)
+		expect(t, "a late arrival", b.join(b.byPass(people["late"].moved, a)).closed.GetCode(), forbidden)
+		expect(t, "her return", a.join(a.byPass(people["late"].moved, a)).closed.GetCode(), signalpb.Error_CODE_UNAUTHENTICATED)
+		expect(t, "a rejoin with only the pass", b.join(again).closed.GetCode(), signalpb.Error_CODE_UNAUTHENTICATED)
+		again.HasToken = true
+		expect(t, "one with a token too", b.join(again).closed, nil)
 	})
 }
 

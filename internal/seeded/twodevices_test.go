@@ -96,16 +96,25 @@ func TestARepeatThatCannotBeVerifiedFindsItsStayOrShutsItsCopiesOut(t *testing.T
 		in, heldUp := d.asking("ada"), d.asking("bob")
 		expect(t, "Ada's stay", d.arrive(in).attached.Participant, d.unverified(in).attached.GetParticipant())
 		d.w.Run(2 * time.Second)
-		before := d.stored()
 		expect(t, "Bob's repeat", d.unverified(heldUp).closed.GetCode(), signalpb.Error_CODE_UNAUTHENTICATED)
-		expect(t, "the end of the log", d.stored(), before)
 		expect(t, "his first try gets in", d.arrive(heldUp).attached != nil, false)
 	})
 }
 
-// Only an entry could outlast the owner, and nobody unverified may cause one.
+func TestStrangersRepeatsAddLittleToALogAndTurnNobodyAway(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.arrive(d.asking("ada"))
+		heldUp, before, began := d.asking("bob"), d.state().Position(), d.w.Now
+		for range 2000 {
+			d.unverified(d.asking("mal"))
+		}
+		allowed := 256 + uint64((d.w.Now-began)/time.Second)
+		expect(t, "the log has grown by little", d.state().Position()-before <= allowed+10, true)
+		expect(t, "a join from before them gets in", d.arrive(heldUp).attached != nil, true)
+	})
+}
+
 func TestAnUnverifiedRepeatsRefusalOutlastsItsOwner(t *testing.T) {
-	knownbug.Expect(t, "his first try gets in: got true")
 	atDesk(t, func(d *desk) {
 		d.arrive(d.asking("ada"))
 		heldUp := d.asking("bob")

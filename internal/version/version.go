@@ -65,4 +65,6 @@ const (
 	Backups = 6
 	// CommandSkew has an admin command's entry say how far the shard's clock is from wall time, as a join's does.
 	CommandSkew = 6
+	// IssuerLead tells an app's clock that is ahead from a shard's that is behind.
+	IssuerLead = 6
 )

@@ -18,4 +18,9 @@ Otherwise the owner refuses her without an entry, and remembers the secret. When
 
 **What else was considered.** Logging the unverified refusal would let anybody write to any room's log. Answering `RESUME` would leave a client with a bad token trying for ever.
 
-**Left.** The answer stays `undecided`. The earlier try can still get in if it is held up past a change of owner, past 500 more such refusals, or until the room exists, and while an upgrade is unfinished. Only an entry could rule that out. `TestAnUnverifiedRepeatsRefusalOutlastsItsOwner` is marked as expected to fail.
+**The last case.** A list in memory went with its owner, so the earlier try still got in after a takeover, or if it made the room.
+We had refused to log anything for a stranger. But the harm of that is only in its rate: each 512 refusals move the horizon. So the owner now logs the ordinary refusal for 256 such repeats at once, and then one a second, which keeps the horizon over four minutes back.
+For a room with no log the store notes the refusal, as for any other join. A gateway passes on 100 such repeats a second, which bounds what a stranger can make the cluster write or remember. The list in memory is gone.
+`TestAnUnverifiedRepeatsRefusalOutlastsItsOwner` lost its mark, and `TestStrangersRepeatsAddLittleToALogAndTurnNobodyAway` replaces the check that such a repeat writes nothing.
+
+**Left.** The answer stays `undecided`, since beyond those rates nothing is logged. A stranger who knows an ended room's name can keep its log, with a request every 30 s.

@@ -1633,6 +1633,8 @@ type Admission struct {
 	Pass *logpb.Pass `protobuf:"bytes,180,opt,name=pass,proto3" json:"pass,omitempty"`
 	// With a pass and previous: the grants and the iat of a newer token that she holds for another room.
 	Limit *logpb.Credentials `protobuf:"bytes,181,opt,name=limit,proto3" json:"limit,omitempty"`
+	// With a pass and previous: she has also shown an unexpired token of her identity, so the pass may be of any age.
+	HasToken bool `protobuf:"varint,700,opt,name=has_token,json=hasToken,proto3" json:"has_token,omitempty"`
 	// As in Join.
 	Tracks []*signalpb.Track `protobuf:"bytes,230,rep,name=tracks,proto3" json:"tracks,omitempty"`
 	// As in the token.
@@ -1781,6 +1783,13 @@ func (x *Admission) GetLimit() *logpb.Credentials {
 		return x.Limit
 	}
 	return nil
+}
+
+func (x *Admission) GetHasToken() bool {
+	if x != nil {
+		return x.HasToken
+	}
+	return false
 }
 
 func (x *Admission) GetTracks() []*signalpb.Track {
@@ -2460,7 +2469,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\n" +
 	"RosterItem\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
-	"\aencoded\x18\x02 \x01(\fR\aencoded\"\xe6\x05\n" +
+	"\aencoded\x18\x02 \x01(\fR\aencoded\"\x84\x06\n" +
 	"\tAdmission\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12.\n" +
 	"\x06grants\x18\x02 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x127\n" +
@@ -2478,7 +2487,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\rclock_skew_us\x18[ \x01(\x03R\vclockSkewUs\x120\n" +
 	"\x13editable_attributes\x18\xaa\x01 \x01(\bR\x12editableAttributes\x12&\n" +
 	"\x04pass\x18\xb4\x01 \x01(\v2\x11.lantern.log.PassR\x04pass\x12/\n" +
-	"\x05limit\x18\xb5\x01 \x01(\v2\x18.lantern.log.CredentialsR\x05limit\x12.\n" +
+	"\x05limit\x18\xb5\x01 \x01(\v2\x18.lantern.log.CredentialsR\x05limit\x12\x1c\n" +
+	"\thas_token\x18\xbc\x05 \x01(\bR\bhasToken\x12.\n" +
 	"\x06tracks\x18\xe6\x01 \x03(\v2\x15.lantern.signal.TrackR\x06tracks\x12$\n" +
 	"\rexpected_size\x18\x88\x04 \x01(\rR\fexpectedSize\"Z\n" +
 	"\x06Detach\x120\n" +

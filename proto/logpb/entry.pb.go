@@ -850,13 +850,15 @@ type Pass struct {
 	EditableAttributes bool             `protobuf:"varint,6,opt,name=editable_attributes,json=editableAttributes,proto3" json:"editable_attributes,omitempty"`
 	// What has been decided about her since, and her token's times.
 	Decided *Former `protobuf:"bytes,7,opt,name=decided,proto3" json:"decided,omitempty"`
-	// The gateway that seals it sets these. The time is in microseconds since 1970.
+	// The gateway that seals it sets these. The time, in microseconds since 1970, counts only for a pass without until_us.
 	From      string `protobuf:"bytes,8,opt,name=from,proto3" json:"from,omitempty"`
 	ExpiresUs int64  `protobuf:"varint,9,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
-	// When she was moved, by wall time, as far as the room knows that.
+	// When she was moved, by wall time. Only version 5 reads it.
 	MovedUs int64 `protobuf:"varint,230,opt,name=moved_us,json=movedUs,proto3" json:"moved_us,omitempty"`
 	// The other room has logged an Invitation, without which it refuses her. From version 6.
-	Invited       bool `protobuf:"varint,700,opt,name=invited,proto3" json:"invited,omitempty"`
+	Invited bool `protobuf:"varint,700,opt,name=invited,proto3" json:"invited,omitempty"`
+	// Until when it leads back into the room that issued it, on that room's clock. From version 6.
+	UntilUs       int64 `protobuf:"varint,701,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -966,6 +968,13 @@ func (x *Pass) GetInvited() bool {
 		return x.Invited
 	}
 	return false
+}
+
+func (x *Pass) GetUntilUs() int64 {
+	if x != nil {
+		return x.UntilUs
+	}
+	return 0
 }
 
 // KeptPass waits for its holder until a time on the room's clock.
@@ -2545,10 +2554,12 @@ type Override struct {
 	// The grants of the token that was held at the last change, if that is not signed. From version 3.
 	DecidedFor *signalpb.Grants `protobuf:"bytes,70,opt,name=decided_for,json=decidedFor,proto3" json:"decided_for,omitempty"`
 	Superseded *Superseded      `protobuf:"bytes,71,opt,name=superseded,proto3" json:"superseded,omitempty"`
-	// When each grant in change was last set, by its name, if that was before time_us. From version 5.
+	// When each grant in change was last set, if that was before time_us. Only version 5 uses it.
 	SetUs map[string]int64 `protobuf:"bytes,230,rep,name=set_us,json=setUs,proto3" json:"set_us,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The grants in change, by name, that another room has set. From version 5.
-	Brought       []string `protobuf:"bytes,231,rep,name=brought,proto3" json:"brought,omitempty"`
+	Brought []string `protobuf:"bytes,231,rep,name=brought,proto3" json:"brought,omitempty"`
+	// Those that this room has set since the identity was last in it.
+	WhileAway     []string `protobuf:"bytes,700,rep,name=while_away,json=whileAway,proto3" json:"while_away,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2632,6 +2643,13 @@ func (x *Override) GetBrought() []string {
 	return nil
 }
 
+func (x *Override) GetWhileAway() []string {
+	if x != nil {
+		return x.WhileAway
+	}
+	return nil
+}
+
 // Superseded is what is left of changes of grants once a newer token has ended them. From version 3.
 type Superseded struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2640,7 +2658,7 @@ type Superseded struct {
 	IssuedUs int64                  `protobuf:"varint,2,opt,name=issued_us,json=issuedUs,proto3" json:"issued_us,omitempty"`
 	// Tells the tokens that share that iat apart: those with these grants are the older.
 	DecidedFor *signalpb.Grants `protobuf:"bytes,3,opt,name=decided_for,json=decidedFor,proto3" json:"decided_for,omitempty"`
-	// When they gave each grant, by its name. That gives nothing any more, and only outranks another room's earlier denial. From version 5.
+	// When they gave each grant. Only version 5 uses it.
 	GivenUs       map[string]int64 `protobuf:"bytes,230,rep,name=given_us,json=givenUs,proto3" json:"given_us,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2714,7 +2732,7 @@ type Ruling struct {
 	Superseded bool `protobuf:"varint,3,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	// The key was deleted, and its holder has set it since. So this imposes nothing, and only outranks older rulings. From version 5.
 	Reclaimed bool `protobuf:"varint,230,opt,name=reclaimed,proto3" json:"reclaimed,omitempty"`
-	// It came with a pass, and is not this room's own.
+	// It came with a pass, and this room has never ruled on its key.
 	Brought       bool `protobuf:"varint,700,opt,name=brought,proto3" json:"brought,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3700,7 +3718,7 @@ type State struct {
 	Policy  *signalpb.Policy `protobuf:"bytes,30,opt,name=policy,proto3" json:"policy,omitempty"`
 	// Oldest first.
 	Guests []*Guest `protobuf:"bytes,31,rep,name=guests,proto3" json:"guests,omitempty"`
-	// The furthest that a token's iat has been ahead of the room's clock at its join.
+	// The furthest that a token's iat has been ahead of the room's clock at its join, or 0. From version 6 it may be negative.
 	IssuerAheadUs int64     `protobuf:"varint,32,opt,name=issuer_ahead_us,json=issuerAheadUs,proto3" json:"issuer_ahead_us,omitempty"`
 	Arrivals      *Arrivals `protobuf:"bytes,50,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
 	KeepsLosses   bool      `protobuf:"varint,60,opt,name=keeps_losses,json=keepsLosses,proto3" json:"keeps_losses,omitempty"`
@@ -4359,10 +4377,8 @@ type Former struct {
 	// As in Credentials.
 	Pass uint64 `protobuf:"fixed64,700,opt,name=pass,proto3" json:"pass,omitempty"`
 	// The name and the attributes of the newest token, if that has continued a stay which a pass began.
-	RejoinedAs *signalpb.Participant `protobuf:"bytes,701,opt,name=rejoined_as,json=rejoinedAs,proto3" json:"rejoined_as,omitempty"`
-	// It was moved to another room, and so has taken along all that it had brought. From version 6.
-	MovedOn       bool               `protobuf:"varint,702,opt,name=moved_on,json=movedOn,proto3" json:"moved_on,omitempty"`
-	Rulings       map[string]*Ruling `protobuf:"bytes,70,rep,name=rulings,proto3" json:"rulings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	RejoinedAs    *signalpb.Participant `protobuf:"bytes,701,opt,name=rejoined_as,json=rejoinedAs,proto3" json:"rejoined_as,omitempty"`
+	Rulings       map[string]*Ruling    `protobuf:"bytes,70,rep,name=rulings,proto3" json:"rulings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4542,13 +4558,6 @@ func (x *Former) GetRejoinedAs() *signalpb.Participant {
 		return x.RejoinedAs
 	}
 	return nil
-}
-
-func (x *Former) GetMovedOn() bool {
-	if x != nil {
-		return x.MovedOn
-	}
-	return false
 }
 
 func (x *Former) GetRulings() map[string]*Ruling {
@@ -5133,7 +5142,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x06Moving\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\"\n" +
 	"\fparticipants\x18\x02 \x03(\rR\fparticipants\x121\n" +
-	"\boverride\x18\x03 \x01(\v2\x15.lantern.log.OverrideR\boverride\"\x8d\x03\n" +
+	"\boverride\x18\x03 \x01(\v2\x15.lantern.log.OverrideR\boverride\"\xa9\x03\n" +
 	"\x04Pass\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1b\n" +
 	"\tfrom_life\x18\x02 \x01(\x04R\bfromLife\x12=\n" +
@@ -5147,7 +5156,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"expires_us\x18\t \x01(\x03R\texpiresUs\x12\x1a\n" +
 	"\bmoved_us\x18\xe6\x01 \x01(\x03R\amovedUs\x12\x19\n" +
-	"\ainvited\x18\xbc\x05 \x01(\bR\ainvited\"s\n" +
+	"\ainvited\x18\xbc\x05 \x01(\bR\ainvited\x12\x1a\n" +
+	"\buntil_us\x18\xbd\x05 \x01(\x03R\auntilUs\"s\n" +
 	"\bKeptPass\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12%\n" +
@@ -5307,7 +5317,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x13editable_attributes\x18\xb4\x01 \x01(\bR\x12editableAttributes\x12\x1b\n" +
 	"\badmitted\x18\xe6\x01 \x01(\bR\badmitted\x12\x1c\n" +
 	"\twanted_us\x18\xec\x01 \x01(\x03R\bwantedUs\x12\x13\n" +
-	"\x04pass\x18\xbc\x05 \x01(\x06R\x04pass\"\x8a\x03\n" +
+	"\x04pass\x18\xbc\x05 \x01(\x06R\x04pass\"\xaa\x03\n" +
 	"\bOverride\x12.\n" +
 	"\x06signed\x18\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06signed\x124\n" +
 	"\x06change\x18\x02 \x01(\v2\x1c.lantern.signal.GrantsChangeR\x06change\x12\x17\n" +
@@ -5318,7 +5328,9 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"superseded\x18G \x01(\v2\x17.lantern.log.SupersededR\n" +
 	"superseded\x128\n" +
 	"\x06set_us\x18\xe6\x01 \x03(\v2 .lantern.log.Override.SetUsEntryR\x05setUs\x12\x19\n" +
-	"\abrought\x18\xe7\x01 \x03(\tR\abrought\x1a8\n" +
+	"\abrought\x18\xe7\x01 \x03(\tR\abrought\x12\x1e\n" +
+	"\n" +
+	"while_away\x18\xbc\x05 \x03(\tR\twhileAway\x1a8\n" +
 	"\n" +
 	"SetUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -5492,7 +5504,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\toverruled\x18\x05 \x01(\bR\toverruled\"9\n" +
 	"\x05Break\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\x8d\b\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xf1\a\n" +
 	"\x06Former\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
 	"\tissued_us\x18\x02 \x01(\x03R\bissuedUs\x12\x1d\n" +
@@ -5520,8 +5532,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x06grants\x18\xe7\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x12\x13\n" +
 	"\x04pass\x18\xbc\x05 \x01(\x06R\x04pass\x12=\n" +
 	"\vrejoined_as\x18\xbd\x05 \x01(\v2\x1b.lantern.signal.ParticipantR\n" +
-	"rejoinedAs\x12\x1a\n" +
-	"\bmoved_on\x18\xbe\x05 \x01(\bR\amovedOn\x12:\n" +
+	"rejoinedAs\x12:\n" +
 	"\arulings\x18F \x03(\v2 .lantern.log.Former.RulingsEntryR\arulings\x1aB\n" +
 	"\x14AdminAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -57,6 +57,8 @@ func (s *Session) whyNotStart(now time.Time) *signalpb.Error {
 	switch {
 	case s.life != 0, s.admission.GetPrevious().GetLife() != 0:
 		return s.whyNoRoom()
+	case s.admission.GetPass().GetInvited(): // Her invitation would be in the room's log.
+		return joining.NotInvited()
 	case s.admitsNobody():
 		return joining.TokenExpired()
 	case now.Sub(s.asked) > maxFounderAge && !s.admission.GetCarriedOver():

@@ -253,7 +253,7 @@ func (r *Room) Locate(now time.Time) {
 	for _, s := range r.sessions {
 		if s.joining() && s.whyNotStart(now) == nil {
 			question.Create, question.ExpectedSize = true, max(question.GetExpectedSize(), s.expectedSize)
-		} else if s.joining() && !s.unproven() {
+		} else if s.joining() {
 			question.RefusesJoin = true
 		}
 		question.Create = question.GetCreate() || s.awaitsRecovery(store)

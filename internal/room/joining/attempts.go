@@ -169,7 +169,7 @@ func (e *Entrance) ApplyArrivals(entry *logpb.Entry) {
 		e.clockSkewUs = entry.ClockSkewUs
 	}
 	if (entry.Brought != nil || entry.GetExpectsMovers()) && e.present.Version() < version.Invitations {
-		e.arrivals.GuestsUntilUs = max(e.arrivals.GuestsUntilUs, entry.TimeUs+invitationLife.Microseconds())
+		e.arrivals.GuestsUntilUs = max(e.arrivals.GuestsUntilUs, entry.TimeUs+MoveLife.Microseconds())
 	}
 	switch a, event := e.arrivals, entry.Event; {
 	case event.GetJoined() != nil:

@@ -17,11 +17,8 @@ import (
 // No write spans two rooms, so a move's destination decides first, and logs an invitation. All that can come between
 // that and her arrival is then in the same log, and changes the invitation's fate. No two rooms' clocks are compared.
 
-const (
-	// An invitation holds a seat for PassMemory, and lasts as long as a pass can.
-	invitationLife = PassMemory + PassLife
-	maxInvitations = 4 * MaxParticipants
-)
+// An invitation holds a seat for PassMemory, and lasts for MoveLife.
+const maxInvitations = 4 * MaxParticipants
 
 // invitations has each identity's last, by the identity's hash. They are replaced and never changed.
 type invitations struct {
@@ -100,7 +97,7 @@ func (e *Entrance) Invite(question *clusterpb.Invite, now time.Duration) (*logpb
 		case answers(last, next):
 			refusal = checkInvitation(last, passIDOf(next))
 		case last == nil && len(e.invitations.byIdentity)+len(made.Invitations) >= maxInvitations:
-			refusal = refuse(signalpb.Error_CODE_LIMIT, "%d people have been moved to the room in the last %.0f minutes", maxInvitations, invitationLife.Minutes())
+			refusal = refuse(signalpb.Error_CODE_LIMIT, "%d people have been moved to the room in the last %.0f minutes", maxInvitations, MoveLife.Minutes())
 		default:
 			next.Seat, refusal = e.reserveSeat(&taken, mover.Identity, mover.Grants)
 			if refusal == nil {
@@ -138,6 +135,11 @@ func checkInvitation(invitation *logpb.Invitation, pass uint64) *signalpb.Error 
 	case fate == logpb.Invitation_FATE_USED, fate == logpb.Invitation_FATE_OVERTAKEN:
 		return JoinedElsewhere()
 	}
+	return NotInvited()
+}
+
+// NotInvited turns away somebody whose pass has no invitation.
+func NotInvited() *signalpb.Error {
 	return refuse(signalpb.Error_CODE_FORBIDDEN, "the meeting that you were moved to has ended, or no longer expects you")
 }
 
@@ -183,7 +185,7 @@ func (v *invitations) noteJoin(identity string, credentials *logpb.Credentials) 
 func (v *invitations) due(us int64) (due []*logpb.Invitation) {
 	for _, invitation := range v.byIdentity {
 		age := time.Duration(us-invitation.InvitedUs) * time.Microsecond
-		if age >= invitationLife || invitation.Seat && age >= PassMemory {
+		if age >= MoveLife || invitation.Seat && age >= PassMemory {
 			due = append(due, invitation)
 		}
 	}

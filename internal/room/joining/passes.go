@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -20,6 +19,8 @@ const (
 	PassMemory = 5 * time.Minute
 	// PassLife is how long it is good once she has. That outlasts most outages of the store.
 	PassLife = 15 * time.Minute
+	// MoveLife is how long a move's pass and its invitation last.
+	MoveLife = PassMemory + PassLife
 )
 
 // PassFor returns the pass that waits for a secret's holder, who has been moved, or else nil.
@@ -35,14 +36,39 @@ func (e *Entrance) PassFor(secretHash []byte) *logpb.Pass {
 
 // PassOfStay returns the pass that waits for the stay which a join continues, or else nil. Its client has missed the move.
 func (e *Entrance) PassOfStay(admission *clusterpb.Admission) *logpb.Pass {
-	i, previous := e.passIndex(admission.GetParticipant().GetIdentity()), admission.GetPrevious()
-	if i < 0 || previous == nil {
-		return nil
-	}
-	if pass := e.passes[i].Pass; pass.FromLife == previous.Life && pass.Decided.GetParticipant() == previous.Participant {
-		return pass
+	return e.keptPass(admission.GetParticipant().GetIdentity(), admission.GetPrevious().GetLife(), admission.GetPrevious().GetParticipant())
+}
+
+// keptPass returns the pass that waits for one of an identity's sessions, or else nil.
+func (e *Entrance) keptPass(identity string, meeting uint64, id uint32) *logpb.Pass {
+	if i := e.passIndex(identity); i >= 0 && ended(e.passes[i].Pass, meeting, id) {
+		return e.passes[i].Pass
 	}
 	return nil
+}
+
+// ended reports whether a pass was issued at the end of a session.
+func ended(pass *logpb.Pass, meeting uint64, id uint32) bool {
+	return pass.FromLife == meeting && pass.Decided.GetParticipant() == id
+}
+
+// BelongsTo reports whether a pass began a session of this room, or ended it. The session may be nil.
+func BelongsTo(pass *logpb.Pass, session *logpb.Former) bool {
+	return session.GetPass() == PassID(pass) || session != nil && LeadsBack(pass) && ended(pass, session.Life, session.Participant)
+}
+
+// PassLapsed reports whether a join shows only a pass whose time is up. A gateway has judged one of version 5.
+func (e *Entrance) PassLapsed(admission *clusterpb.Admission, now time.Duration) bool {
+	identity, pass := admission.GetParticipant().GetIdentity(), admission.GetPass()
+	switch {
+	case pass.GetUntilUs() == 0 || admission.HasToken:
+		return false
+	case LeadsBack(pass):
+		return now.Microseconds() >= pass.UntilUs && e.keptPass(identity, pass.FromLife, pass.Decided.GetParticipant()) == nil
+	case admission.Previous == nil: // CheckPass says why any other invitation does not admit her.
+		return e.invitations.of(identity) == nil
+	}
+	return passIDOf(e.invitations.of(identity)) != PassID(pass)
 }
 
 // AfterWholeFeed returns a pass, which may be nil, for a client that has been told of all that was done to its tracks.
@@ -147,79 +173,4 @@ func LeadsBack(pass *logpb.Pass) bool { return pass != nil && pass.To == pass.Fr
 // TurnsBack reports whether somebody whose join with a pass gets this refusal should return to the meeting that she came from.
 func TurnsBack(refusal signalpb.Error_Code) bool {
 	return slices.Contains([]signalpb.Error_Code{signalpb.Error_CODE_FORBIDDEN, signalpb.Error_CODE_LIMIT, signalpb.Error_CODE_FULL, signalpb.Error_CODE_INVALID}, refusal)
-}
-
-// Bring returns what holds for somebody who joins with a pass, given this room's own record of her, which may be nil.
-// Of two decisions the later holds, so that showing a pass again undoes nothing.
-func Bring(admission *clusterpb.Admission, local *logpb.Former) (*logpb.Former, *signalpb.Error) {
-	brought := admission.Pass.GetDecided()
-	if admission.Previous != nil && local != nil {
-		// A gateway takes a pass of any age for this. So the stay must have begun with it, or by a rejoin whose grants are known.
-		sameToken := local.IssuedUs == brought.GetIssuedUs() && local.ExpiresUs == brought.GetExpiresUs()
-		if rejoined := local.Pass == PassID(admission.Pass) && SignedGrants(local) != nil; !sameToken && !rejoined {
-			return nil, JoinedElsewhere()
-		}
-		return local, nil
-	}
-	merged := &logpb.Former{
-		Identity: brought.GetIdentity(), IssuedUs: brought.GetIssuedUs(), AdminAttributes: brought.GetAdminAttributes(), AdminSetUs: brought.GetAdminSetUs(),
-		Silenced: brought.GetSilenced(), Rulings: map[string]*logpb.Ruling{},
-	}
-	earlier, later := local.GetOverride(), brought.GetOverride()
-	if OverriddenUs(earlier) >= OverriddenUs(later) { //mutant:pass-undoes-nothing
-		earlier, later = later, earlier
-	}
-	merged.Override = combined(earlier, later)
-	for key, ruling := range brought.GetRulings() {
-		merged.Rulings[key] = proto.CloneOf(ruling)
-		merged.Rulings[key].Brought = true
-	}
-	for key, ruling := range local.GetRulings() {
-		switch theirs := merged.Rulings[key]; {
-		case ruling.Brought && local.MovedOn: // It left with her, so her pass has whatever became of it.
-		case ruling.CutoffUs > theirs.GetCutoffUs():
-			merged.Rulings[key] = ruling
-		case theirs != nil && ruling.CutoffUs == theirs.CutoffUs:
-			theirs.Brought = ruling.Brought
-		}
-	}
-	return merged, nil
-}
-
-// combined returns the later of two overrides, either of which may be nil, with each grant that the earlier has set more recently.
-func combined(earlier, later *logpb.Override) *logpb.Override {
-	if earlier == nil || later == nil {
-		return cmp.Or(later, earlier)
-	}
-	if earlier.Superseded.GetIssuedUs() > later.Superseded.GetIssuedUs() { // The newest token has ended what either had set before it.
-		earlier, later = later, earlier
-	}
-	all := proto.CloneOf(later)
-	all.SetUs = SetTimes(later)
-	for grant, us := range SetTimes(earlier) {
-		if us > max(all.SetUs[grant], later.Superseded.GetIssuedUs()) { //mutant:newer-grant-holds
-			all.Change, all.SetUs[grant], all.TimeUs = cmp.Or(all.Change, &signalpb.GrantsChange{}), us, max(all.TimeUs, us)
-			all.Change.ProtoReflect().Set(GrantField(grant), earlier.Change.ProtoReflect().Get(GrantField(grant)))
-		}
-	}
-	return all
-}
-
-// GrantField returns the field of a GrantsChange that has a name from SetTimes.
-func GrantField(name string) protoreflect.FieldDescriptor {
-	return (*signalpb.GrantsChange)(nil).ProtoReflect().Descriptor().Fields().ByName(protoreflect.Name(name))
-}
-
-// SetTimes returns when each grant that an override changes was last set, by its name.
-func SetTimes(o *logpb.Override) map[string]int64 {
-	times := map[string]int64{}
-	for field := range o.GetChange().ProtoReflect().Range {
-		times[string(field.Name())] = cmp.Or(o.SetUs[string(field.Name())], o.TimeUs)
-	}
-	return times
-}
-
-// OverriddenUs returns the time of the last decision in an override.
-func OverriddenUs(o *logpb.Override) int64 {
-	return max(o.GetTimeUs(), o.GetSuperseded().GetIssuedUs())
 }

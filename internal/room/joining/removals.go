@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -56,18 +57,24 @@ func (e *Entrance) CredibleLead(leadUs int64) int64 {
 	return leadUs
 }
 
-// noteToken learns from a token's iat how far the app's clock is ahead of the room's.
+// noteToken learns from a token's iat how far the app's clock is ahead of the room's. It may be behind a shard's clock that is fast.
 func (e *Entrance) noteToken(token HeldToken, nowUs int64) {
-	if nowUs != 0 {
-		e.issuerAheadUs = max(e.issuerAheadUs, token.GetIssuedUs()-nowUs)
+	aheadUs := token.GetIssuedUs() - nowUs
+	isFirst := e.issuerAheadUs == 0 && e.present.Version() >= version.IssuerLead
+	if nowUs != 0 && token.GetIssuedUs() != 0 && (isFirst || aheadUs > e.issuerAheadUs) {
+		e.issuerAheadUs = aheadUs
 	}
 }
 
 // Cutoff returns the latest iat that a token which exists by now can have. Tokens are
 // dated by the app's clock, so one that was signed a moment ago may seem to be from the future.
 func (e *Entrance) Cutoff(held HeldToken, nowUs int64) int64 {
-	// A token is older than its iat by the time that it is seen, so the clock is further ahead than it shows.
-	return e.cutoffAhead(held, nowUs, e.issuerAheadUs+min(e.issuerAheadUs, maxIssuerMargin.Microseconds()))
+	// A token is older than its iat by the time that it is seen, so a clock that is ahead is further ahead than it shows.
+	leadUs := e.issuerAheadUs
+	if leadUs != 0 && e.present.Version() >= version.IssuerLead {
+		leadUs = max(leadUs-cmp.Or(e.wallAheadUs, e.clockSkewUs), 0)
+	}
+	return e.cutoffAhead(held, nowUs, e.issuerAheadUs+min(leadUs, maxIssuerMargin.Microseconds()))
 }
 
 // cutoffAhead is cutoff for an app whose clock is taken to be some microseconds ahead.

@@ -7,7 +7,6 @@ import (
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/room/joining"
-	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -18,7 +17,9 @@ const (
 	SessionsPerStep = 256
 	// maxQueuedSessions is some times the connections that a full room may have.
 	maxQueuedSessions = 1 << 16
-	maxUnverified     = joining.MaxGuests
+	// The log takes the refusals of unverifiedRate repeats a second that have no good token, after unverifiedBurst.
+	// Anybody can send those, and many more would move the horizon past honest repeats.
+	unverifiedRate, unverifiedBurst = 1, 256
 )
 
 // reception answers the message that opens a session: a join, a resume or an admin command.
@@ -41,8 +42,8 @@ type reception struct {
 
 	// queue holds the sessions that wait for their turn, and parked those that wait for older records, a link or the store, or for the next tick.
 	queue, parked []*Session
-	// unverified has the hashed secrets of the last joins to be refused outside the log, for want of a good token.
-	unverified []uint64
+	// unverified counts the refusals that were logged for joins without a good token.
+	unverified meter
 	// seamless says that the room began with a handoff state, and next is the claim that it was handed over to.
 	seamless bool
 	next     *logpb.Claim
@@ -148,6 +149,9 @@ func (r *reception) command(s *Session) {
 }
 
 func (r *reception) join(s *Session) {
+	if r.state.PassLapsed(s.join.Admission, r.clock()) { //mutant:pass-lapses
+		s.join.Expired = s.join.Admission
+	}
 	isNew := r.state.Holder(s.join.Secret) == 0
 	if isNew && r.turnAwayUnwanted(s) {
 		return
@@ -223,20 +227,27 @@ func (r *reception) join(s *Session) {
 
 // turnAwayUnwanted ends a join that has no stay, and whose client has given it up or been told to. It reports whether this is one.
 func (r *reception) turnAwayUnwanted(s *Session) bool {
-	switch hash := joining.HashStart(joining.HashSecret(s.join.Secret)); {
+	switch {
 	case s.join.Unverified:
-		r.unverified = slice.Newest(append(r.unverified, hash), maxUnverified)
-		r.audience.hangUp(s, joining.TokenExpired())
+		r.refuseUnverified(s)
 	case s.join.Withdrawn: //mutant:withdrawal
 		r.waitingRoom.withdraw(s)
 		r.refuse(s, gone("the join was withdrawn"))
-	case slices.Contains(r.unverified, hash):
-		s.join.Admission.Retry = true // This copy's token lets the log have the refusal.
-		r.refuse(s, rejoin("another copy of the join was refused"))
 	default:
 		return false
 	}
 	return true
+}
+
+// refuseUnverified ends a repeat whose token is no good, though an earlier copy may have passed a gateway that still had its key.
+func (r *reception) refuseUnverified(s *Session) {
+	entry := r.state.Refuse(s.join.Secret)
+	next, over := r.unverified.with(1, unverifiedRate, unverifiedBurst, r.clock())
+	if entry != nil && over <= 0 { //mutant:log-unverified
+		r.unverified = next
+		r.journal.propose(entry)
+	}
+	r.journal.after(func() { r.audience.hangUp(s, joining.TokenExpired()) })
 }
 
 // refuse turns a join away. Unless the reason will pass and there is no other copy, it waits until the refusal is certain.
