@@ -28,6 +28,8 @@ func (m *Monitor) objection(suspect *Worker) string {
 		return w.awaitsJudgement() && (w.Suspect() || w.Missed) && !SameHost(&w.Observation, &suspect.Observation)
 	}
 	switch since := m.now.Sub(m.ration.failedAt); {
+	case suspect.starvedWithTheRest():
+		return "it and the other workers are short of CPU"
 	case since < quickSpacing && (since > sameHostWindow || !SameHost(&suspect.Observation, &m.ration.lastFailed)):
 		return "another worker has just failed"
 	case m.evidence.guarded(m.now) || slices.ContainsFunc(m.workers, elsewhere):

@@ -267,6 +267,8 @@ func (m *Monitor) silence(w *Worker, quorum int, spare bool) Finding {
 	switch {
 	case w.exited() || w.Identity == nil:
 		return ""
+	case w.mayOnlyBeStarved():
+		return ""
 	case w.Overdue && !w.Closed && m.objection(w) == "":
 		return Silent
 	case !w.Lost():

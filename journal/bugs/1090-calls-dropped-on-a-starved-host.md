@@ -26,3 +26,5 @@ No real client does that, since a camera drops frames.
 Under the same bursts the two commits had the same gaps.
 
 **Test.** `TestFaultsAmongStarvedServersDropNoCall` guards the servers' side. It has never failed.
+
+**Later.** Starving only the servers, at a larger size, showed faults of theirs too: [bug 2451](2451-starved-servers-fail-each-other.md).

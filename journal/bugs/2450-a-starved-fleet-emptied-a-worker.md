@@ -24,7 +24,7 @@ One of d11402e1 under `throttle` gave no verdict, and ended in a dump of gorouti
 
 So no call was dropped at these shares. Video stopped for the whole 20 s under `throttle`, and joins were refused for up to 37 s, in both builds. We did not trace why that outlasts the shortage.
 
-**Still open, as [bug 2451](2451-starved-servers-fail-each-other.md),** where a smaller share did drop calls. Under `throttle`, workers were failed as silent one after another, and each verdict gave the rest more to do. Seven of the ten runs that gave a verdict also reported `wrong_media`, 7 to 981 times, in all three builds.
+**The rest is [bug 2451](2451-starved-servers-fail-each-other.md),** where a smaller share did drop calls. Under `throttle`, workers were failed as silent one after another, and each verdict gave the rest more to do. Seven of the ten runs that gave a verdict also reported `wrong_media`, 7 to 981 times, in all three builds.
 
 **What still fed on itself.** In four of d11402e1's six runs, 18 to 260 rooms moved as `stutters`, to workers that were as starved. We take the cause to be this: a worker must stutter, with stalls twice as long as the median worker's, and at the start of a shortage the unluckiest one does.
 

@@ -14,7 +14,6 @@ The scenarios and measurements in the last column were not run again for this li
 | A shared screen returns late from a crash | | It needs a real encoder: `sdk/js/test/screen.measure.ts`, [bug 711](711-screens-after-a-crash.md) |
 | Drains can pass 200 ms | `TestEverybodyBehindBusyGatewaysReachesTheNewOwnerAsSoon`, for one cause | The rest needs load: `scenarios/real-upgrade.yaml`, `scenarios/bench/large-drain-both.yaml` |
 | Stolen CPU gives gaps | `TestAWorkerIsNotFailedForItsFirstShortStall` | `scenarios/real-stolen.yaml` measures the gaps |
-| Starved servers fail each other, and can drop calls | | It needs 32 cores: [2451](2451-starved-servers-fail-each-other.md) has the scenario |
 | A takeover disturbs the worker that takes over | | It needs a starved machine: [bug 702](702-a-takeover-holds-up-the-successors-calls.md) |
 | A worker's network fills up | | It needs a full link: [bug 632](632-stolen-time-and-full-links.md) |
 | A change of layer can disturb other viewers | | It needs a real encoder: `sdk/js/test/layers.measure.ts` |

@@ -136,6 +136,9 @@ func (s *slot) keepTime(g *segment, p *Packet, now time.Duration) bool {
 // mayFill reports whether a late packet can be sent. If only padding and dropped
 // frames followed its hole, it is the newest that the viewer gets, and is held to the clock.
 func (s *slot) mayFill(g *segment, p *Packet, now time.Duration) bool {
+	if g.layer.track.heldUp(p, now) {
+		return false
+	}
 	stamp := g.stamp(p.Timestamp)
 	if len(p.Payload) == 0 || p.info.Temporal > g.temporal || int32(stamp-s.timestamp) <= 0 {
 		return true

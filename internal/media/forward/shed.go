@@ -36,9 +36,16 @@ func (r *Room) Shed(steps int, now time.Duration) {
 	}
 }
 
-// SetSwamped says whether input is waiting to be read. Publishers are then not asked again
+// SetSwamped says whether input is waiting to be read, or is being lost. Publishers are then not asked again
 // for packets or keyframes: the answers may be in that queue, and more would only lengthen it.
 func (r *Room) SetSwamped(swamped bool) { r.swamped = swamped }
+
+// heldUp reports that a swamped worker has had a packet for too long to send it on. Each queue has its own
+// limit, but those add up: a socket, an inbox, a backlog, and in a drain the old owner's too. A screen's old frames may be all that it has.
+func (t *track) heldUp(p *Packet, now time.Duration) bool {
+	const oldest = 750 * time.Millisecond
+	return t.room.swamped && !t.screen() && !p.fetched && now-p.Captured > oldest
+}
 
 // NextShed returns the first step after some that would take away any video.
 func (r *Room) NextShed(steps int) int {

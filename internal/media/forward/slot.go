@@ -179,8 +179,7 @@ func (s *slot) abandon() {
 // catchUp sends what the open segment's layer captured before a time. want is the layer that the slot is to show next.
 func (s *slot) catchUp(l, want *layer, before, now time.Duration) {
 	left := &l.track.room.backlog.left
-	// An overloaded worker would only fall further behind with video that is too late to be of use.
-	if p := l.at(s.seen); l.next > s.seen+maxCache || l.track.room.shed > 0 && p != nil && l.tooLate(p) {
+	if p := l.at(s.seen); l.next > s.seen+maxCache || p != nil && l.overdue(p, now) {
 		s.abandon()
 	}
 	for i := s.seen; s.open && i < l.next; i++ {
@@ -200,6 +199,11 @@ func (s *slot) catchUp(l, want *layer, before, now time.Duration) {
 			return
 		}
 	}
+}
+
+// overdue reports that an overloaded worker would only fall further behind with p, which is too late to be of use.
+func (l *layer) overdue(p *Packet, now time.Duration) bool {
+	return l.track.room.shed > 0 && l.tooLate(p) || l.track.heldUp(p, now)
 }
 
 // play sends a talker's packet on an audio slot.

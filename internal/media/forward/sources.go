@@ -2,6 +2,7 @@ package forward
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"unicode/utf8"
 
@@ -117,4 +118,13 @@ func (all *sources) readLabels(in *inbound, header *rtp.Header) {
 	if len(mid) > 0 && len(mid) <= media.MaxLabel && len(rid) <= media.MaxLabel && utf8.Valid(mid) && utf8.Valid(rid) {
 		all.label(in, string(mid), string(rid), rtx)
 	}
+}
+
+// SendsVideo reports whether a datagram claims to be RTP of one of the member's video streams. It decrypts nothing.
+func (m *Member) SendsVideo(datagram []byte) bool {
+	if !IsRTP(datagram) {
+		return false
+	}
+	in := m.sources.find(binary.BigEndian.Uint32(datagram[8:]))
+	return in != nil && in.layer != nil && !in.layer.track.audio()
 }

@@ -144,7 +144,9 @@ func (t *track) accept(p *Packet, now time.Duration) {
 	l.origin = p.origin
 	if t.audio() {
 		l.hear(p)
-		t.speak(l, p, now)
+		if !t.heldUp(p, now) {
+			t.speak(l, p, now)
+		}
 		return
 	}
 	late := p.Index < l.next

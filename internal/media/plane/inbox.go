@@ -32,8 +32,8 @@ type arrival struct {
 	udp.Datagram
 	// peer is nil for a STUN message that names its transport, and for what came right behind an address's first.
 	recipient
-	// read is no later than when it left the socket.
-	read time.Duration
+	// came is no later than when it entered the socket, and read than when it left.
+	came, read time.Duration
 }
 
 // schedule reports whether the caller, who holds the lock, must queue the partition.
@@ -57,7 +57,7 @@ func (part *partition) accept(l *Loop, p *peer, d *udp.Datagram) {
 	}
 	start := len(in.data)
 	in.data = append(in.data, d.Data...)
-	in.arrivals = append(in.arrivals, arrival{*d, recipient{part, p}, l.now})
+	in.arrivals = append(in.arrivals, arrival{*d, recipient{part, p}, l.inputSince, l.now})
 	in.arrivals[len(in.arrivals)-1].Data = in.data[start:len(in.data):len(in.data)]
 	if b.schedule() {
 		l.ready = append(l.ready, part)

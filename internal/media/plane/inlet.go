@@ -13,13 +13,14 @@ import (
 
 const (
 	// maxBatches bounds one reading of a socket, so that a flood cannot keep a loop from its other work.
-	// So does readTime, since a standby's checks are answered as they are read, and cost ten times as much as media.
-	maxBatches, readTime = 32, 10 * time.Millisecond
+	// So does its time, since a standby's checks are answered as they are read, and cost ten times as much as media.
+	// That is minReadTime, or as long as the loop's last round took. A starved loop would otherwise read one batch in each round.
+	maxBatches, minReadTime = 32, 10 * time.Millisecond
 	// A socket that one loop has emptied is left alone by the others for this long.
 	readSpacing = 400 * time.Microsecond
-	// Input that has waited for staleInput is dropped, or a worker that cannot
-	// keep up would forward only what is too late to be played.
-	staleInput = 400 * time.Millisecond
+	// A worker that cannot keep up would forward only what is too late to be played. So input is dropped from a socket
+	// that was last empty staleSocket ago, and from an inbox once it may have waited for staleInput in both together.
+	staleSocket, staleInput = 400 * time.Millisecond, 600 * time.Millisecond
 	// maxCallers bounds an inlet's callers. Each matters only until its partition's next turn.
 	maxCallers = 4096
 )
@@ -35,12 +36,12 @@ type Receiver interface {
 // Any loop may read it, but only one at a time, so that they stay in order.
 type inlet struct {
 	socket Receiver
-	// due is when it is next worth reading.
-	due instant
+	// emptied is when it last had no input, or 0 if the plane has been idle since. All that it holds came later.
+	emptied instant
 
 	mu sync.Mutex
-	// behindSince is when a reading first left input, or 0 if the last one emptied it.
-	behindSince time.Duration
+	// behind says that the last reading left input.
+	behind bool
 	// stall is the end of the last stall that its input was dropped for.
 	stall time.Duration
 	// callers has the transport that each unknown address has named in a check. Only that transport's partition
@@ -51,7 +52,7 @@ type inlet struct {
 // read sorts the port's input into inboxes, and reports whether it left any.
 func (l *Loop) read() (left bool) {
 	for _, in := range l.plane.inlets {
-		if l.now >= in.due.get() && in.mu.TryLock() {
+		if in.due(l.now) && in.mu.TryLock() {
 			left = in.read(l) || left
 			in.mu.Unlock()
 		}
@@ -59,15 +60,19 @@ func (l *Loop) read() (left bool) {
 	return left
 }
 
+// due reports whether the socket is worth reading.
+func (in *inlet) due(now time.Duration) bool {
+	emptied := in.emptied.get()
+	return emptied == 0 || now >= emptied+readSpacing
+}
+
 func (in *inlet) read(l *Loop) (left bool) {
 	l.advance()
-	if in.stall != l.stall {
-		in.stall = l.stall
-		in.socket.DiscardInput() //mutant:stalled-socket
-	}
+	in.dropStale(l)
+	l.inputSince = in.emptied.get()
 	left = true
-	all, strays := 0, 0
-	for batch := 0; left && batch < maxBatches && (batch == 0 || l.plane.now()-l.now < readTime); batch++ {
+	all, strays, until := 0, 0, l.now+max(minReadTime, l.roundTime)
+	for batch := 0; left && batch < maxBatches && (batch == 0 || l.plane.now() < until); batch++ {
 		datagrams := in.socket.Receive()
 		left = len(datagrams) == udp.Batch
 		all, strays = all+len(datagrams), strays+in.dispatch(l, datagrams)
@@ -80,23 +85,35 @@ func (in *inlet) read(l *Loop) (left bool) {
 	return left
 }
 
-// note takes whether the socket still has input, and keeps count of the sockets that have.
-func (in *inlet) note(left bool, now time.Duration, behind *atomic.Int32) {
-	switch {
-	case !left:
-		in.due.set(now + readSpacing)
-		if in.behindSince != 0 {
-			in.behindSince = 0
-			behind.Add(-1)
-		}
-	case in.behindSince == 0:
-		in.behindSince = max(now, 1)
-		behind.Add(1)
-	case now-in.behindSince > staleInput:
+// dropStale empties the socket after a stall, or if its input has waited for too long.
+func (in *inlet) dropStale(l *Loop) {
+	switch emptied := in.emptied.get(); {
+	case in.stall != l.stall:
+		in.stall = l.stall
+		in.socket.DiscardInput() //mutant:stalled-socket
+	case emptied == 0:
+	case l.now-emptied > staleSocket:
 		in.socket.DiscardInput()
 		discards.Inc()
-		in.behindSince = now
+		l.plane.meter.discarded.Store(true)
+	default:
+		return
 	}
+	in.emptied.set(l.now)
+}
+
+// note takes whether the socket still has input, and keeps count of the sockets that have.
+func (in *inlet) note(left bool, now time.Duration, behind *atomic.Int32) {
+	if !left {
+		in.emptied.set(now)
+	}
+	switch {
+	case left && !in.behind:
+		behind.Add(1)
+	case !left && in.behind:
+		behind.Add(-1)
+	}
+	in.behind = left
 }
 
 // dispatch is the one way in. It returns how many of the datagrams were for nobody.

@@ -36,6 +36,8 @@ type Loop struct {
 	now, stall time.Duration
 	// woke is when it last ended a rest, or 0 while it rests, and usualWork how long it tends to work between two.
 	woke, usualWork time.Duration
+	// roundTime is how long its last round took, and inputSince the earliest that what it is reading can have come.
+	roundTime, inputSince time.Duration
 	// metered is up to when the plane's meter has its time, and traffic what that has yet to be told of.
 	metered time.Duration
 	traffic Traffic
@@ -45,6 +47,9 @@ type Loop struct {
 	// batch are those that have their turn, and arrivals their input.
 	batch    []ticket
 	arrivals []*arrival
+	// videoGivesWay says that input is being lost, and that the arrival in hand came too long ago for the loops to be keeping up.
+	// Dropping video unread then leaves their time to audio, well before shedding could.
+	videoGivesWay bool
 	// current is the partition to blame for a panic.
 	current *partition
 
@@ -75,8 +80,10 @@ func (l *Loop) Pass() (rest time.Duration, idle bool) {
 	inputLeft := l.read()
 	p.timers.run(l)
 	l.queueReady()
+	began := l.now
 	workLeft := l.serveRound()
 	l.flush()
+	l.roundTime = l.now - began
 	p.meter.charge(l)
 	l.passed.set(0)
 	if l.number == 0 && !inputLeft {

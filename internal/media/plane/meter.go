@@ -28,6 +28,8 @@ type meter struct {
 	// The window so far: the time that went on some packets of video, and the input that inboxes dropped.
 	videoTime, videoPackets, overflows atomic.Int64
 	began                              time.Duration
+	// discarded says that a socket's unread input was dropped.
+	discarded atomic.Bool
 	// These are what worked and strayTime were when the window began.
 	workedBefore, strayBefore time.Duration
 	// reported is the traffic that the metrics have.
@@ -93,7 +95,7 @@ func (m *meter) endWindow(p *Plane, now time.Duration) (w window, ended bool) {
 	for _, in := range p.inlets {
 		overflows += int64(in.socket.TakeOverflows())
 	}
-	w.packetCost, w.dropped = m.packetCost, overflows > 0
+	w.packetCost, w.dropped = m.packetCost, m.discarded.Swap(false) || overflows > 0
 
 	traffic := m.traffic.read()
 	receiveDrops.Add(float64(overflows))

@@ -231,8 +231,10 @@ func (part *partition) shed(steps int) {
 	}
 }
 
-// swamped reports that input is waiting to be read.
-func (part *partition) swamped() bool { return part.plane.meter.inletsBehind.Load() > 0 }
+// swamped reports that input is waiting to be read, or is being lost.
+func (part *partition) swamped() bool {
+	return part.plane.meter.inletsBehind.Load() > 0 || part.plane.triage.dropping.Load()
+}
 
 func (part *partition) hasVideo() bool { return !part.cut && part.media.Pending() }
 

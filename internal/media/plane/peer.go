@@ -153,6 +153,10 @@ func (p *peer) receiveMedia(datagram []byte) bool {
 		p.keepEarly(datagram) //mutant:early-media
 		return false
 	}
+	if l := p.partition.loop; l.videoGivesWay && p.member.SendsVideo(datagram) {
+		l.plane.meter.overflows.Add(1)
+		return false
+	}
 	if !p.member.Receive(datagram, now) {
 		return false
 	}

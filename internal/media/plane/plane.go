@@ -51,6 +51,7 @@ type Plane struct {
 	passing   sync.WaitGroup
 	queue     runQueue
 	stalls    stallGuard
+	progress  progress
 	pace      pace
 	timers    timers
 

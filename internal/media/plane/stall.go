@@ -1,19 +1,14 @@
 package plane
 
 import (
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-const (
-	// A plane or a loop that has not come round to its clock for stuckAfter stops the heartbeats.
-	stuckAfter = 150 * time.Millisecond
-	// StallTimeout is how long either may find that it slept, before the worker assumes that it may have been replaced.
-	StallTimeout = 300 * time.Millisecond
-)
+// StallTimeout is how long a plane or a loop may find that it slept, before the worker assumes that it may have been replaced.
+const StallTimeout = 300 * time.Millisecond
 
 // stallGuard notices that the worker may be a zombie. Each socket, loop and partition keeps the end of
 // the last stall that it has dealt with, so the guard holds whichever loop comes to it next.
@@ -23,13 +18,6 @@ type stallGuard struct {
 	// ended is when the last stall was noticed. mu guards its writes.
 	ended instant
 	mu    sync.Mutex
-}
-
-// Progressing reports whether the loops have lately come round, or have nothing to do.
-func (p *Plane) Progressing() bool {
-	now := p.now()
-	stuck := func(passed time.Duration) bool { return passed != 0 && now-passed >= stuckAfter }
-	return !stuck(p.stalls.passed.get()) && !slices.ContainsFunc(p.loops, func(l *Loop) bool { return stuck(l.passed.get()) })
 }
 
 // arm gives an idle plane work from now on, so that a stall before a loop wakes counts.

@@ -70,7 +70,11 @@ func (t *timers) idle(p *Plane) {
 	if t.count.Load() > 0 {
 		p.stalls.arm(p.now()) // A room has come meanwhile.
 	}
+	for _, in := range p.inlets {
+		in.emptied.set(0)
+	}
 	p.delay.since = 0
 	p.meter.busy.Store(0)
 	p.triage.shedding.Store(false)
+	p.triage.dropping.Store(false)
 }

@@ -52,8 +52,9 @@ func init() {
 // meetings that have just begun, down to their main tiles; then every room alike; and last of all main tiles.
 // It gives video back in the opposite order, as soon as the loops have time for it.
 type triage struct {
-	// shedding says that some room does for want of time, and strained that one may soon have to. Any goroutine may read them.
-	shedding, strained atomic.Bool
+	// shedding says that some room does for want of time, and strained that one may soon have to.
+	// dropping says that the loops are full and lose input. Any goroutine may read them.
+	shedding, strained, dropping atomic.Bool
 	// lag is the last window's, and droppingSince when the loops began to be full and lose input, or 0.
 	lag, droppingSince time.Duration
 	// shed is when anybody last did, and singled when a culprit did.
@@ -78,6 +79,7 @@ func (t *triage) observe(partitions []*partition, w window) {
 	} else {
 		t.droppingSince = 0
 	}
+	t.dropping.Store(t.droppingSince != 0)
 	patience, spacing := shedAfter, shedAgain
 	if (w.dropped || lag > lateVideo) && !w.settling {
 		patience, spacing = harmAfter, 0

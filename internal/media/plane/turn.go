@@ -28,7 +28,7 @@ func (l *Loop) serve(batch []ticket) {
 		each(l, arrivals, l.receive)
 	}
 	clear(l.arrivals)
-	l.arrivals = l.arrivals[:0]
+	l.arrivals, l.videoGivesWay = l.arrivals[:0], false
 
 	l.advance()
 	began, sent := l.now, l.traffic.SentPackets
@@ -84,7 +84,7 @@ func (l *Loop) receive(a *arrival) {
 	if part.closed || a.read < l.stall { //mutant:stalled-inbox
 		return
 	}
-	if l.now-a.read > staleInput {
+	if l.now-a.came > staleInput {
 		l.plane.meter.overflows.Add(1)
 		return
 	}
@@ -98,6 +98,7 @@ func (l *Loop) receive(a *arrival) {
 	if p == nil || p.closed {
 		return
 	}
+	l.videoGivesWay = l.now-a.came > lateVideo && l.plane.triage.dropping.Load()
 	p.count(len(a.Data))
 	switch {
 	case p.tunnel != nil:

@@ -13,7 +13,7 @@ import (
 )
 
 // The test runs itself again, as a worker with one loop. That is first paused
-// for longer than a loop may be stuck, and then given a task that never ends.
+// for longer than a loop may be stuck, and then given a task that never ends. For as long again it is starved, and could just be slow.
 func TestAStuckWorkerExitsAndAPausedOneDoesNot(t *testing.T) {
 	const inside = "WORKER_TEST_STUCK"
 	if os.Getenv(inside) != "" {
@@ -48,7 +48,16 @@ func TestAStuckWorkerExitsAndAPausedOneDoesNot(t *testing.T) {
 	if !stdout.Scan() {
 		t.Error("the worker did not survive a pause")
 	}
+	for began := time.Now(); time.Since(began) < 7*time.Second; time.Sleep(2 * time.Millisecond) {
+		_ = child.Process.Signal(syscall.SIGSTOP)
+		time.Sleep(95 * time.Millisecond)
+		_ = child.Process.Signal(syscall.SIGCONT)
+	}
+	fed := time.Now()
 	_ = child.Wait()
+	if time.Since(fed) < 500*time.Millisecond {
+		t.Error("the worker exited while it was starved")
+	}
 	if child.ProcessState.ExitCode() != 2 || !strings.Contains(stderr.String(), "a forwarding loop has made no progress") {
 		t.Errorf("the stuck worker ended with %v:\n%.300s", child.ProcessState, stderr.String())
 	}

@@ -1,0 +1,38 @@
+package health
+
+import "time"
+
+const (
+	// StarvedFailAfter takes the place of FailAfter in a starved fleet. It leaves a takeover time to keep the promise of 2 s.
+	StarvedFailAfter = 1200 * time.Millisecond
+	// A worker is starved from this load, which leaves its loops no rest.
+	starvedLoad = 0.9
+)
+
+// starved reports that the worker, when it was last heard, had less CPU than its calls needed.
+func (w *Worker) starved() bool {
+	return w.Heartbeat.GetLoad() >= starvedLoad || w.Heartbeat.GetStutters()
+}
+
+// starvedWithTheRest reports that a worker is starved, and so are at least half of those that could take its rooms.
+// Its silence is then likelier a stall than a crash, and moving its rooms would only add to what the next has to do.
+func (w *Worker) starvedWithTheRest() bool {
+	if !w.starved() {
+		return false
+	}
+	others, starved := 0, 0
+	for _, other := range w.monitor.workers {
+		if other != w && other.Alive() && !other.work.Draining() {
+			others++
+			if other.starved() {
+				starved++
+			}
+		}
+	}
+	return 2*starved >= others
+}
+
+// mayOnlyBeStarved reports that a suspect's silence is still short enough for a starved fleet to explain.
+func (w *Worker) mayOnlyBeStarved() bool {
+	return w.Suspect() && !w.Closed && w.Silence < StarvedFailAfter && w.starvedWithTheRest()
+}
