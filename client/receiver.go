@@ -254,7 +254,7 @@ func (r *receiver) unwrapVideo(s source, header *rtp.Header, now time.Duration) 
 			return false
 		}
 		index, ok := s.seen.estimate(binary.BigEndian.Uint16(p.Payload))
-		if !ok || index > s.seen.next+maxJump {
+		if !ok || index > s.seen.next+maxJump && p.tag&media.Resumed == 0 {
 			return false
 		}
 		p.Index, p.Payload = index, p.Payload[2:]

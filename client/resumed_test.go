@@ -58,6 +58,18 @@ func TestAResumedFrameThatCannotBeDecodedBringsARequestThoughNoPacketFollows(t *
 	}
 }
 
+// Nobody asks for the first packet after a jump, so the worker sends it twice.
+func TestTheFirstResumedPacketMayComeAsARepair(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.timestamp, r.tag = 3000, media.VideoTag(1, 5, 0)
+		r.arrive(r.video(1, 1, 1, "Ka."))
+		r.attach(2, false)
+		r.timestamp, r.tag = 6000, r.tag|media.Resumed
+		r.arrive(r.protect(2, videoSSRC+1, 5000, true, append([]byte{3000 >> 8, 3000 & 0xff}, vp8(2, "Db.")...)))
+		r.wantGiven("epoch 1 frame Ka.", "epoch 2 frame Db.")
+	})
+}
+
 func TestResumedSoundIsHeardOnce(t *testing.T) {
 	inCall(t, func(r *rig) {
 		send := func(epoch uint64, ssrc, offset uint32, resumed media.Tag, frames ...uint32) {

@@ -322,6 +322,51 @@ func TestTheLostEndOfAScreensFrameIsAskedFor(t *testing.T) {
 	}
 }
 
+// lossyPresenter has shown a viewer a screen, and lost a packet on the way.
+func lossyPresenter(s *studio) (screen, repairs *feed, viewer *guest) {
+	screen, viewer = s.join(0).publishFrom(signalpb.Source_SOURCE_SCREEN, vp8Camera), s.join(0)
+	repairs = &feed{guest: screen.guest, ssrc: screen.ssrc + 1, payloadType: vp8RTX}
+	viewer.watch(0, screen)
+	header := rtp.Header{Timestamp: s.ticks(90)}
+	screen.send(screen.next(header, vp8Packet(true, true, 1, 0, 100)))
+	screen.index++
+	screen.send(screen.next(rtp.Header{Timestamp: header.Timestamp, Marker: true}, vp8Packet(false, false, 1, 0, 100)))
+	screen.send(repairs.next(header, append([]byte{0, 2}, vp8Packet(false, false, 1, 0, 100)...)))
+	s.wait(time.Second)
+	return screen, repairs, viewer
+}
+
+func TestAScreensFrameThatIsLostWholeIsAskedFor(t *testing.T) {
+	s := newStudio(t)
+	screen, repairs, viewer := lossyPresenter(s)
+	header := rtp.Header{Timestamp: s.ticks(90), Marker: true}
+	var asked []uint16
+	screen.onControl = func(p feedback.Packet) { asked = slices.AppendSeq(asked, p.Nacked()) }
+	s.wait(250 * ms)
+	if !slices.Equal(asked, []uint16{4}) {
+		t.Fatalf("the presenter was asked for %v", asked)
+	}
+	screen.send(repairs.next(header, append([]byte{0, 4}, vp8Packet(true, false, 2, 0, 100)...)))
+	s.wait(3 * time.Second)
+	asked = nil
+	s.wait(time.Minute)
+	if got := viewer.from(screen); len(got) != 4 || len(asked) > 0 {
+		t.Errorf("the viewer has %d packets of 4, and a still screen was asked for %v", len(got), asked)
+	}
+}
+
+// A screen's request is repeated only after a second.
+func TestALossyPresenterIsAskedForAKeyframeTwiceAtOnce(t *testing.T) {
+	s := newStudio(t)
+	screen, _, _ := lossyPresenter(s)
+	screen.keyframeRequests = 0
+	s.join(0).watch(0, screen)
+	s.wait(100 * ms)
+	if screen.keyframeRequests != 2 {
+		t.Errorf("she got %d requests", screen.keyframeRequests)
+	}
+}
+
 func TestOnlyALossyViewerGetsTheEndOfAScreensFrameTwice(t *testing.T) {
 	s := newStudio(t)
 	screen, clean, lossy := s.join(0).publishFrom(signalpb.Source_SOURCE_SCREEN, vp8Camera), s.join(0), s.join(0)

@@ -72,6 +72,9 @@ func (l *layer) requestKeyframe(urgent bool, now time.Duration) {
 	l.asked = now
 	l.track.room.counts.KeyframeRequests++
 	m.out.sendControl(feedback.AppendPLI(m.out.path.Buffer(), 0, l.in.ssrc))
+	if l.track.screen() && m.quality.Lost > 0 { // A lost request would cost a second.
+		m.out.sendControl(feedback.AppendPLI(m.out.path.Buffer(), 0, l.in.ssrc))
+	}
 }
 
 // sendsBacklog reports that the layer is still sending what it had captured by some time. A keyframe

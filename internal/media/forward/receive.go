@@ -262,7 +262,7 @@ func (l *layer) retransmitted(p *Packet, now time.Duration) {
 	case l.in != nil && l.in.fetching(now) && (l.continued || !l.in.fetch.continued):
 		l.takeFetched(sequence, p, now)
 	case l.next == 0 || p.Index+l.reach < l.first || l.at(p.Index) != nil:
-	case p.Index > l.next || p.Index == l.next && !l.lacksTail(now):
+	case p.Index > l.next || p.Index == l.next && l.tailPatience(now) == 0:
 	case p.Index < l.first && l.clock.captured(p.Timestamp+l.timeline.shift.timestamp, t.rate, false, now) < t.room.started:
 		// It went to an earlier owner, where it may have been muted, or shown long ago.
 		l.losses.Observe(p.Index, now)
@@ -295,7 +295,7 @@ func (l *layer) admit(p *Packet, now time.Duration) {
 		l.losses.Observe(p.Index, now)
 		if l.losses.Missing() > 0 {
 			t.publisher.wake(now)
-		} else if t.screen() && !p.Marker {
+		} else if t.screen() {
 			t.publisher.wake(now + pacerPause)
 		}
 		if l.next != 0 && p.Index >= l.next {

@@ -23,6 +23,8 @@ const (
 	repairStep = 16
 	// Once a screen has been still for tailWait, its last packet goes again with each report, until tailSpan.
 	tailWait, tailSpan = 300 * time.Millisecond, 3 * time.Second
+	// A lossy presenter is asked for her next frame every frameWait, until one that came at the slowest rate would be here.
+	frameWait, slowestScreen = 200 * time.Millisecond, 1500 * time.Millisecond
 )
 
 func (t *track) screen() bool { return t.info.Source == signalpb.Source_SOURCE_SCREEN }
@@ -81,24 +83,32 @@ func (s *slot) repeatTail(now time.Duration) {
 	}
 }
 
-// lacksTail reports that a local publisher has yet to send the end of a screen's frame, or that it was lost.
-func (l *layer) lacksTail(now time.Duration) bool {
-	return l.track.screen() && l.next != 0 && l.timeline.index+1 == l.next && !l.timeline.ended && now-l.heard < eagerSpan
+// tailPatience returns how long a local screen may be silent before its next packet is asked for, or 0 if none is taken to be missing.
+// It may have lost the end of a frame. If it loses packets at all, it may also have lost a small frame whole.
+func (l *layer) tailPatience(now time.Duration) time.Duration {
+	switch silence := now - l.heard; {
+	case !l.track.screen() || l.next == 0 || l.timeline.index+1 != l.next:
+	case !l.timeline.ended && silence < eagerSpan:
+		return pacerPause
+	case l.track.publisher.quality.Lost > 0 && silence < slowestScreen:
+		return frameWait
+	}
+	return 0
 }
 
-// askForTail asks for the packet after the newest, once a screen has fallen silent in the midst of a frame. No later one may come to show the hole.
+// askForTail asks for the packet after the newest, once a screen has fallen silent. No later one may come to show the hole.
 func (l *layer) askForTail(now time.Duration) {
-	m := l.track.publisher
-	if !l.lacksTail(now) || !l.track.resendsSafely() {
+	m, patience := l.track.publisher, l.tailPatience(now)
+	if patience == 0 || !l.track.resendsSafely() {
 		return
 	}
-	due := max(l.heard+pacerPause, l.tailAsked+m.roundTrip+pacerPause)
-	if now < due {
+	again := max(m.roundTrip+pacerPause, patience)
+	if due := max(l.heard+patience, l.tailAsked+again); now < due {
 		m.wake(due)
 		return
 	}
 	l.tailAsked = now
-	m.wake(now + m.roundTrip + pacerPause)
+	m.wake(now + again)
 	m.out.sendControl(feedback.AppendNackRange(m.out.path.Buffer(), 0, l.in.ssrc, uint16(l.next), 1))
 }
 
