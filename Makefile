@@ -190,13 +190,13 @@ bench: bench-recovery bench-cost bench-features
 bench-recovery: build
 	@$(call play,scenarios/bench/recovery-*.yaml)
 
-# Redraws the chart in docs/overload.md, and prints its table. About 8 minutes.
+# Redraws the chart in journal/overload-figures.md, and prints its table. About 8 minutes.
 bench-overload: build
 	@mkdir -p dist/bench; for role in gateway worker store; do for share in 100 75 50 33 25; do \
 		run=dist/bench/overload-$$role-$$share; \
 		sed "s/to: 50%/to: $$share%/" scenarios/bench/overload-$$role.yaml > $$run.yaml; \
 		bin/lantern sim $$run.yaml --report $$run.json; \
-	done; done; go run ./internal/sim/overloadchart docs/overload.svg dist/bench/overload-*.yaml
+	done; done; go run ./internal/sim/overloadchart journal/overload.svg dist/bench/overload-*.yaml
 
 # Half an hour without a fault, and so without a verdict.
 bench-soak: build

@@ -225,7 +225,7 @@ When half of the people suffer for 500 ms, in two rooms at least, the worker is 
 
 ## Figures that the manual once had
 
-[performance.md](../docs/performance.md#lossy-and-narrow-links) has the figures for 2% loss, a falling downlink and handoffs over a long path.
+[performance.md](earlier-figures.md#lossy-and-narrow-links) has the figures for 2% loss, a falling downlink and handoffs over a long path.
 Those below are from the same machine.
 
 In `scenarios/overload.yaml`, one loop sent 162,000 packets a second before shedding and 135,000 after. All frames were usable, and the

@@ -669,7 +669,7 @@ only one meeting for each name. The position was 17. `full-fleet-kill` then show
 
 ### The whole fleet
 
-[docs/scale.md](../docs/scale.md#the-whole-fleet) has the one run, of commit 9cddfb3. Beside the first release, ack p99 fell from 4,325 to 776 ms, the worst crash from 6,046 to 1,188,
+[docs/scale.md](earlier-figures.md#the-whole-fleet) has the one run, of commit 9cddfb3. Beside the first release, ack p99 fell from 4,325 to 776 ms, the worst crash from 6,046 to 1,188,
 refusals for "no quorum" from 1.9 million to none, gateways from 58 cores to 35, and generators from 157 to 107. Workers stayed at 89.
 
 The sixth predicted neither of its two main failures:
@@ -700,7 +700,7 @@ Each machine also logged its busy and stolen time, packets and drops every secon
 
 ### A room of 1,500
 
-[docs/scale.md](../docs/scale.md#a-room-of-1500) has all twelve drains, of commit d70462e7 before it was rebased. Without media, behind 35 gateways, the last person had moved 68 to 82 ms after the claim.
+[docs/scale.md](earlier-figures.md#a-room-of-1500) has all twelve drains, of commit d70462e7 before it was rebased. Without media, behind 35 gateways, the last person had moved 68 to 82 ms after the claim.
 In the whole fleet that had taken 335 to 430, behind 105. So standbys have taken signalling out of the wait, as hoped.
 
 With media the room lost nothing in eight drains of nine. In the ninth it sent 120,000 packets a second, and its successor's machine was losing 9 to 14% of its time. The gap was 537 ms, and 12,748 packets were lost.
@@ -762,7 +762,7 @@ The report now names the hosts that played an incident's people, and counts the 
 
 ### The whole fleet, three times
 
-**All three runs failed.** [docs/scale.md](../docs/scale.md#the-whole-fleet) has the figures of the first and the third. The machines differed more than the builds, so the runs do not show what any fix gained in gaps.
+**All three runs failed.** [docs/scale.md](earlier-figures.md#the-whole-fleet) has the figures of the first and the third. The machines differed more than the builds, so the runs do not show what any fix gained in gaps.
 
 | | First | Second | Third |
 | --- | --- | --- | --- |

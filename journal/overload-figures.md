@@ -2,7 +2,7 @@
 
 The manual gave this table until it was cut to current figures. That commit is not in the history, and forwarding and shedding have changed since.
 
-![Useful work against offered load, for a gateway, a worker and the store](../docs/overload.svg)
+![Useful work against offered load, for a gateway, a worker and the store](overload.svg)
 
 `make bench-overload` holds each role to a share of the CPU that it has just been using, for 10 or 15 s. Half of that CPU counts as twice its capacity.
 The gateways have 5,400 people over TLS, the worker 240 with `hd` video, and the store 27,000 changes a second.

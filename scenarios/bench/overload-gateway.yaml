@@ -1,4 +1,4 @@
-# Gateways short of CPU. `make bench-overload` plays it at several shares, for the chart in docs/overload.md.
+# Gateways short of CPU. `make bench-overload` plays it at several shares, for the chart in journal/overload-figures.md.
 name: overload-gateway
 seed: 41
 duration: 19s

@@ -1,4 +1,4 @@
-# Store nodes short of CPU. `make bench-overload` plays it at several shares, for the chart in docs/overload.md.
+# Store nodes short of CPU. `make bench-overload` plays it at several shares, for the chart in journal/overload-figures.md.
 name: overload-store
 seed: 43
 duration: 19s

@@ -1,5 +1,5 @@
 # A lone worker short of CPU until the end, since frames are counted over the whole run.
-# `make bench-overload` plays it at several shares, for the chart in docs/overload.md.
+# `make bench-overload` plays it at several shares, for the chart in journal/overload-figures.md.
 name: overload-worker
 seed: 42
 duration: 19s

@@ -1,4 +1,4 @@
-// Command overloadchart draws useful work against offered load, for docs/overload.md.
+// Command overloadchart draws useful work against offered load, for journal/overload-figures.md.
 //
 //	overloadchart CHART.svg SCENARIO.yaml...
 //
