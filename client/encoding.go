@@ -2,6 +2,7 @@ package client
 
 import (
 	"encoding/binary"
+	"iter"
 	"math/rand/v2"
 	"strconv"
 	"time"
@@ -29,11 +30,13 @@ type encoding struct {
 	rid           string
 	media, repair outbound
 
-	timeline        timeline
-	started         bool
-	timestamp       uint32 // the first, and once started the one of Sample.Time 0
-	pictureID       uint16
-	baseFrames      uint8 // TL0PICIDX
+	timeline   timeline
+	started    bool
+	timestamp  uint32 // the first, and once started the one of Sample.Time 0
+	pictureID  uint16
+	baseFrames uint8 // TL0PICIDX
+	// newestUpTo has the picture id of the newest VP9 frame in each temporal layer or below.
+	newestUpTo      [maxTemporal + 1]uint16
 	packets, octets uint32
 	reportAt        time.Duration
 
@@ -54,6 +57,7 @@ type sent struct {
 	index      uint64
 	timestamp  uint32
 	marker     uint8
+	rtxType    uint8
 	sequence   uint16 // transport-wide, of its last copy
 	at, resent time.Duration
 	payload    []byte // for audio, the whole datagram
@@ -142,16 +146,25 @@ func (e *encoding) addSound(b *burst, frame red.Frame, level uint8, now time.Dur
 	}
 }
 
-// addFrame splits a frame as libwebrtc does: into packets of equal size, the last few a byte longer.
+// addFrame adds one of VP8 or VP9.
 func (e *encoding) addFrame(b *burst, s Sample, timestamp uint32, now time.Duration) {
-	// The payload descriptor of RFC 7741, section 4.2.
-	const extended, start, hasPictureID, hasTemporal, longPictureID, layerSync = 0x80, 0x10, 0x80, 0x60, 0x80, 0x20
-	if isKeyframe(s.Data) {
+	if s.isKeyframe() {
 		e.track.keyframeAt = now
 	}
-	if isKeyframe(s.Data) || !e.track.cfg.TemporalLayers {
+	if s.isKeyframe() || !e.track.cfg.TemporalLayers {
 		s.Temporal = 0 // every later frame depends on a keyframe
 	}
+	if s.VP9 {
+		e.addVP9Frame(b, s, timestamp, now)
+	} else {
+		e.addVP8Frame(b, s, timestamp, now)
+	}
+	e.pictureID++
+}
+
+func (e *encoding) addVP8Frame(b *burst, s Sample, timestamp uint32, now time.Duration) {
+	// The payload descriptor of RFC 7741, section 4.2.
+	const extended, start, hasPictureID, hasTemporal, longPictureID, layerSync = 0x80, 0x10, 0x80, 0x60, 0x80, 0x20
 	if s.Temporal == 0 {
 		e.baseFrames++
 	}
@@ -164,30 +177,43 @@ func (e *encoding) addFrame(b *burst, s Sample, timestamp uint32, now time.Durat
 	} else {
 		descriptor = descriptor[:4]
 	}
-	e.pictureID++
+	for data, last := range packetsOf(s.Data) {
+		e.addVideo(b, timestamp, last, descriptor, data, now)
+		descriptor[0] = extended
+	}
+}
 
-	for data, left := s.Data, (len(s.Data)+maxPayload-1)/maxPayload; left > 0; left-- {
-		size := len(data) / left
-		e.addVideo(b, timestamp, left == 1, descriptor, data[:size], now)
-		data, descriptor[0] = data[size:], extended
+// packetsOf splits a frame as libwebrtc does: into packets of equal size, the last few a byte longer. It says which is the last.
+func packetsOf(frame []byte) iter.Seq2[[]byte, bool] {
+	return func(yield func([]byte, bool) bool) {
+		for left := (len(frame) + maxPayload - 1) / maxPayload; left > 0; left-- {
+			size := len(frame) / left
+			if !yield(frame[:size], left == 1) {
+				return
+			}
+			frame = frame[size:]
+		}
 	}
 }
 
 // addVideo adds one packet of a frame, and keeps it for retransmission.
 func (e *encoding) addVideo(b *burst, timestamp uint32, last bool, descriptor, data []byte, now time.Duration) {
 	p := e.remember(now)
-	*p = sent{index: e.media.index, timestamp: timestamp, at: now, payload: append(append(p.payload[:0], descriptor...), data...)}
+	media, rtx := e.videoTypes()
+	*p = sent{index: e.media.index, timestamp: timestamp, rtxType: rtx, at: now, payload: append(append(p.payload[:0], descriptor...), data...)}
 	if last {
 		p.marker = markerBit
 	}
-	media, _ := e.videoTypes()
 	e.addMedia(b, media|p.marker, timestamp, nil, p.payload)
 	p.sequence = b.t.acknowledged.last
 }
 
 func (e *encoding) videoTypes() (media, rtx uint8) {
-	if e.track.cfg.H264 {
+	switch {
+	case e.track.cfg.H264:
 		return h264Type, h264RTXType
+	case e.track.vp9:
+		return vp9Type, vp9RTXType
 	}
 	return vp8Type, vp8RTXType
 }
@@ -222,7 +248,6 @@ func (e *encoding) retransmit(nack feedback.Packet, now time.Duration) {
 		return
 	}
 	b, queued := t.newBurst(), t.c.cfg.Trace.Queued
-	_, rtx := e.videoTypes()
 	for sequence := range nack.Nacked() {
 		p := &e.history[int(sequence)%len(e.history)]
 		if p.at == 0 || uint16(p.index) != sequence || now-p.resent < t.ice.rtt || now-p.at > historyLimit ||
@@ -235,7 +260,7 @@ func (e *encoding) retransmit(nack feedback.Packet, now time.Duration) {
 			b.add(append(b.buffer(), p.payload...), nil)
 			continue
 		}
-		packet := binary.BigEndian.AppendUint16(e.header(b, &e.repair, rtx|p.marker, p.timestamp, nil), sequence)
+		packet := binary.BigEndian.AppendUint16(e.header(b, &e.repair, p.rtxType|p.marker, p.timestamp, nil), sequence)
 		b.addRTP(&e.repair, append(packet, p.payload...))
 		p.sequence = t.acknowledged.last
 	}

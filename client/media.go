@@ -12,7 +12,7 @@ type Origin struct {
 	Epoch uint64
 	Track uint32
 	Video bool
-	// Codec is Opus, VP8, or with Config.H264 also that.
+	// Codec is Opus or VP8, or one that Config allows. A track may change between VP8 and VP9 at a keyframe.
 	Codec signalpb.Codec
 	// Slot counts video slots from 0. For audio, 0 to 2 carry the loudest talkers,
 	// and those of SubscribeAudio follow.
@@ -38,7 +38,7 @@ type Packet struct {
 	Recovered bool
 	// PictureID has 15 bits.
 	PictureID uint16
-	// Payload is the frame's bytes, without the VP8 payload descriptor. For H.264 it is the RTP payload.
+	// Payload is the frame's bytes, without the payload descriptor of VP8 or VP9. For H.264 it is the RTP payload.
 	Payload []byte
 
 	tag media.Tag
@@ -63,13 +63,15 @@ type Sample struct {
 	// Data is a VP8 frame, an H.264 frame in Annex B format, or an Opus packet.
 	// H.264 parameter sets may come once, or in samples of their own.
 	Data []byte
+	// VP9 says that Data is a frame of that codec, of profile 0 and with no spatial layers. See TrackConfig.OnCodec.
+	VP9 bool
 	// Time is when it was captured, counted from any moment that the track's layers share.
 	// If it is left out, or starts again as in a looped clip, the sample follows
 	// the last one by the clock.
 	Time time.Duration
 	// Layer is the index into TrackConfig.Layers.
 	Layer int
-	// Temporal is the VP8 temporal layer, if the track has them.
+	// Temporal is the temporal layer of VP8 or VP9, if the track has them.
 	Temporal uint8
 	// LayerSync says that the frame depends only on temporal layer 0. A viewer
 	// whose frame rate was lowered gets it back only at such a frame, or a keyframe.
@@ -103,6 +105,9 @@ type TrackConfig struct {
 	// OnDemand says which layers anybody watches: bit n stands for layer n. The
 	// others need not be encoded. It starts with all of them, and is called for changes.
 	OnDemand func(layers uint32)
+	// OnCodec, if set, lets a VP8 track be sent in VP9 while everybody can play that. It needs Config.VP9. The track starts
+	// in VP8. At each call, change the encoder and begin with a keyframe. Samples of the other codec are dropped.
+	OnCodec func(signalpb.Codec)
 }
 
 // Layer is one encoding of a track.

@@ -42,6 +42,7 @@ type receiver struct {
 	// These belong to the turn. The second goes first, if it is marked as Recovered.
 	packet, recovered Packet
 	talkers           []talker
+	vp9               codecs.VP9Packet
 }
 
 // source is an SSRC that a route has named. Across a roll a slot has several.
@@ -245,8 +246,8 @@ func (r *receiver) unwrapAudio(s source, payloadType uint8) bool {
 	return true
 }
 
-// unwrapVideo takes the RTX and VP8 headers off r.packet, and notes what is
-// missing. It reports whether the packet is new and holds part of a frame, or is H.264's padding.
+// unwrapVideo takes the headers of RTX, VP8 and VP9 off r.packet, and notes what is
+// missing. It reports whether the packet is new and holds part of a frame, or is padding among H.264 or VP9.
 func (r *receiver) unwrapVideo(s source, header *rtp.Header, now time.Duration) bool {
 	p := &r.packet
 	if p.Retransmitted {
@@ -273,12 +274,16 @@ func (r *receiver) unwrapVideo(s source, header *rtp.Header, now time.Duration) 
 
 	if len(p.Payload) == 0 {
 		p.Codec = s.codec
-		return s.codec == signalpb.Codec_CODEC_H264
+		return s.codec == signalpb.Codec_CODEC_H264 || s.codec == signalpb.Codec_CODEC_VP9
 	}
 	if header.PayloadType == h264Type || header.PayloadType == h264RTXType {
 		p.Codec, s.codec = signalpb.Codec_CODEC_H264, signalpb.Codec_CODEC_H264
 		describeH264(p, header.Marker)
 		return true
+	}
+	if header.PayloadType == vp9Type || header.PayloadType == vp9RTXType {
+		p.Codec, s.codec = signalpb.Codec_CODEC_VP9, signalpb.Codec_CODEC_VP9
+		return r.describeVP9(p, header.Marker)
 	}
 	p.Codec, s.codec = signalpb.Codec_CODEC_VP8, signalpb.Codec_CODEC_VP8
 	var vp8 codecs.VP8Packet

@@ -14,8 +14,8 @@ import (
 )
 
 func TestResumedVideoIsPlayedOnlyIfItFollowsOn(t *testing.T) {
-	played := media.VideoTag(1, 5, 0)
-	for tag, follows := range map[media.Tag]bool{played: true, media.VideoTag(0, 5, 0): false, media.VideoTag(1, 6, 0): false} {
+	played := media.VideoTag(signalpb.Codec_CODEC_VP8, 1, 5, 0)
+	for tag, follows := range map[media.Tag]bool{played: true, media.VideoTag(signalpb.Codec_CODEC_VP8, 0, 5, 0): false, media.VideoTag(signalpb.Codec_CODEC_VP8, 1, 6, 0): false} {
 		inCall(t, func(r *rig) {
 			send := func(epoch, index uint64, picture uint16, tag media.Tag, text string) {
 				r.timestamp, r.tag = 3000*uint32(picture), tag
@@ -45,7 +45,7 @@ func TestResumedVideoIsPlayedOnlyIfItFollowsOn(t *testing.T) {
 func TestAResumedFrameThatCannotBeDecodedBringsARequestThoughNoPacketFollows(t *testing.T) {
 	for picture, requests := range map[uint16]uint64{2: 1, 3: 2} { // The jump itself brings one.
 		inCall(t, func(r *rig) {
-			r.timestamp, r.tag = 3000, media.VideoTag(1, 5, 0)
+			r.timestamp, r.tag = 3000, media.VideoTag(signalpb.Codec_CODEC_VP8, 1, 5, 0)
 			r.arrive(r.video(1, 1, 1, "Ka."))
 			r.attach(2, false)
 			r.timestamp, r.tag = 3000*uint32(picture), r.tag|media.Resumed
@@ -61,7 +61,7 @@ func TestAResumedFrameThatCannotBeDecodedBringsARequestThoughNoPacketFollows(t *
 // Nobody asks for the first packet after a jump, so the worker sends it twice.
 func TestTheFirstResumedPacketMayComeAsARepair(t *testing.T) {
 	inCall(t, func(r *rig) {
-		r.timestamp, r.tag = 3000, media.VideoTag(1, 5, 0)
+		r.timestamp, r.tag = 3000, media.VideoTag(signalpb.Codec_CODEC_VP8, 1, 5, 0)
 		r.arrive(r.video(1, 1, 1, "Ka."))
 		r.attach(2, false)
 		r.timestamp, r.tag = 6000, r.tag|media.Resumed

@@ -50,6 +50,8 @@ type session struct {
 	ticket       []byte
 	route        *signalpb.Route // the newest
 	roster       roster.Roster
+	// playable has the better codecs that everybody in the room can play.
+	playable []signalpb.Codec
 	// addedSlots are those beyond the Config's.
 	addedSlots []signalpb.SlotKind
 	// loudest is what OnLoudest was last told.
@@ -105,6 +107,11 @@ func (c *Client) apply(conn *connection, m *signalpb.ServerMessage, now time.Dur
 			if t.id == kind.Demand.GetTrack() {
 				t.setDemand(kind.Demand.GetLayers())
 			}
+		}
+	case *signalpb.ServerMessage_Playable:
+		c.session.playable = kind.Playable.GetCodecs()
+		for _, t := range c.tracks {
+			t.followPlayable(now)
 		}
 	case *signalpb.ServerMessage_Closed:
 		c.applyClosed(conn, m, now)

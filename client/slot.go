@@ -138,7 +138,7 @@ type assembler struct {
 	nextPicture uint16
 	tag         media.Tag // of the last keyframe
 	jumped      bool      // no frame has been released since a jump in the indexes
-	padding     []uint64  // H.264's, above the floor
+	padding     []uint64  // among H.264 or VP9, above the floor
 
 	waiting time.Duration // since when nothing could be released, or 0
 	broken  bool          // only a keyframe is likely to help
@@ -247,7 +247,10 @@ func (a *assembler) decodable(head *Packet) bool {
 	if head.Codec == signalpb.Codec_CODEC_H264 || head.PictureID == 0 && a.frame.PictureID == 0 {
 		follows = head.Index == a.floor
 	}
-	return head.Keyframe || (a.decoding && follows && head.Track == a.frame.Track)
+	// The frames of VP9 that a worker leaves out keep their picture ids, but take no indexes.
+	follows = follows || head.Codec == signalpb.Codec_CODEC_VP9 && head.Index == a.floor
+	sameStream := head.Track == a.frame.Track && head.Codec == a.frame.Codec
+	return head.Keyframe || a.decoding && follows && sameStream
 }
 
 func (a *assembler) add(p *Packet) *partial {
@@ -280,7 +283,7 @@ func (a *assembler) add(p *Packet) *partial {
 	start := len(f.data)
 	switch {
 	case a.emit == nil:
-	case a.limit == 0 || p.Codec != signalpb.Codec_CODEC_VP8:
+	case a.limit == 0 || p.Codec == signalpb.Codec_CODEC_H264:
 		f.data = append(f.data, p.Payload...)
 	case p.First:
 		f.data = append(f.data, p.Payload[:min(len(p.Payload), a.limit)]...)

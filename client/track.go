@@ -35,12 +35,13 @@ type Track struct {
 	demand     uint32
 	encodings  []encoding
 	muting
+	recoding
 	held      []heldSample
 	encrypter encrypter
 
 	// The newest Sample.Time, and when it was first written.
 	captured, capturedAt time.Duration
-	keyframeAt           time.Duration // when it last sent one of VP8
+	keyframeAt           time.Duration // when it last sent one of VP8 or VP9
 	// split says that the newest Sample.Time went to a crashed worker.
 	split bool
 }
@@ -77,6 +78,10 @@ func (t *Track) announce(now time.Duration) *Request {
 	} else if t.video {
 		track.Codec = signalpb.Codec_CODEC_VP8
 	}
+	if t.cfg.OnCodec != nil {
+		track.BetterCodecs = []signalpb.Codec{signalpb.Codec_CODEC_VP9}
+	}
+	t.chooseCodec()
 	for i, l := range t.cfg.Layers {
 		track.Layers = append(track.Layers, &signalpb.Layer{
 			Rid: t.encodings[i].rid, Width: uint32(l.Width), Height: uint32(l.Height), Bitrate: uint32(l.Bitrate),
@@ -107,6 +112,9 @@ func (t *Track) tick(now time.Duration) {
 	if t.c.alarm.due(&t.announceAt, now) {
 		t.announce(now)
 	}
+	if t.c.alarm.due(&t.holdUntil, now) {
+		t.chooseCodec()
+	}
 }
 
 // ID is 0 until the track is acknowledged.
@@ -126,7 +134,7 @@ func (t *Track) Write(s Sample) error {
 	case len(s.Data) == 0:
 		return errors.New("client: the sample is empty")
 	case s.Temporal > maxTemporal:
-		return fmt.Errorf("client: VP8 has no temporal layer %d", s.Temporal)
+		return fmt.Errorf("client: video has no temporal layer %d", s.Temporal)
 	case !t.video && len(s.Data) > maxOpus:
 		return fmt.Errorf("client: an Opus packet of %d bytes is over the limit of %d", len(s.Data), maxOpus)
 	}
@@ -141,8 +149,8 @@ func (t *Track) Write(s Sample) error {
 		s.Data = e.sets.complete(s.Data)
 	}
 	switch {
-	case c.err != nil || t.stopped || t.id == 0 || t.silent() || s.Data == nil:
-	case t.live && t.split && s.Time == t.captured && e.timeline.advances(s.Time) && t.startsAt(s.Data):
+	case c.err != nil || t.stopped || t.id == 0 || t.silent() || s.Data == nil || s.VP9 != t.vp9:
+	case t.live && t.split && s.Time == t.captured && e.timeline.advances(s.Time) && t.startsAt(s):
 		// That worker may have shown another layer of this instant, and its successor would show it again.
 		e.pictureID++
 		t.startAfresh()
@@ -159,7 +167,14 @@ func (t *Track) Write(s Sample) error {
 }
 
 // startsAt reports that a viewer might start at a sample. After a crash no other sample of H.264 is of any use.
-func (t *Track) startsAt(data []byte) bool { return t.cfg.H264 || t.video && isKeyframe(data) }
+func (t *Track) startsAt(s Sample) bool { return t.cfg.H264 || t.video && s.isKeyframe() }
+
+func (s *Sample) isKeyframe() bool {
+	if s.VP9 {
+		return isVP9Keyframe(s.Data)
+	}
+	return isKeyframe(s.Data)
+}
 
 // Unpublish stops sending at once, and for good.
 func (t *Track) Unpublish() *Request {

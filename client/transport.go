@@ -19,6 +19,8 @@ const (
 	redType     = 63
 	vp8Type     = 96
 	vp8RTXType  = 97
+	vp9Type     = 98
+	vp9RTXType  = 99
 	h264Type    = 102
 	h264RTXType = 103
 
@@ -87,6 +89,9 @@ func (c *Client) newTransport(overTCP bool) *transport {
 		MidExtension: midExtension, RidExtension: ridExtension, RepairedRidExtension: repairedRIDExtension,
 		AudioLevelExtension: audioLevelExtension, TransportSequenceExtension: sequenceExtension, ResumesMedia: true,
 		Encryption: c.encryption.kind(), FollowsMoves: true, ReportsFreezes: !c.cfg.SkipRoster,
+	}
+	if c.cfg.VP9 {
+		t.description.Vp9PayloadType, t.description.Vp9RtxPayloadType = vp9Type, vp9RTXType
 	}
 	if c.cfg.H264 {
 		t.description.H264PayloadType, t.description.H264RtxPayloadType = h264Type, h264RTXType

@@ -2204,12 +2204,26 @@ components:
             type: string
           description: The publisher's own notes, such as a name. They cannot be changed.
           type: object
+        better_codecs:
+          description: VP9 or AV1, best first. The publisher sends one of these in codec's place, on the same SSRCs, while a Playable names it. Each needs RTX. A packet's payload type tells its codec.
+          items:
+            enum:
+              - CODEC_UNSPECIFIED
+              - CODEC_OPUS
+              - CODEC_VP8
+              - CODEC_H264
+              - CODEC_VP9
+              - CODEC_AV1
+            type: string
+          type: array
         codec:
           enum:
             - CODEC_UNSPECIFIED
             - CODEC_OPUS
             - CODEC_VP8
             - CODEC_H264
+            - CODEC_VP9
+            - CODEC_AV1
           type: string
         encryption:
           enum:

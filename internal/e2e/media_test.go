@@ -40,13 +40,22 @@ func (s stamp) frame(keyframe bool) []byte {
 	return data
 }
 
+// frameIn is frame for VP8, or with the first byte that VP9 would have.
+func (s stamp) frameIn(codec signalpb.Codec, keyframe bool) []byte {
+	data := s.frame(keyframe)
+	if codec == signalpb.Codec_CODEC_VP9 {
+		data[0] = 0x82 | data[0]&1<<2
+	}
+	return data
+}
+
 func stampOf(f *client.Frame) (stamp, error) {
 	if len(f.Data) < stampAt+12 {
 		return stamp{}, fmt.Errorf("a frame has only %d bytes", len(f.Data))
 	}
 	d := f.Data[stampAt:]
 	s := stamp{binary.BigEndian.Uint32(d), binary.BigEndian.Uint32(d[4:]), binary.BigEndian.Uint32(d[8:])}
-	if s.layer > 2 || s.track != f.Track || !bytes.Equal(f.Data, s.frame(f.Keyframe)) {
+	if s.layer > 2 || s.track != f.Track || !bytes.Equal(f.Data, s.frameIn(f.Codec, f.Keyframe)) {
 		return s, fmt.Errorf("frame %+v, labelled track %d, is corrupt", s, f.Track)
 	}
 	return s, nil
@@ -59,6 +68,7 @@ type source struct {
 	layers int
 
 	mu        sync.Mutex
+	codec     signalpb.Codec
 	number    uint32
 	captured  time.Duration
 	wanted    bool
@@ -95,6 +105,9 @@ func (p *person) publish(cfg client.TrackConfig, interval time.Duration) *source
 		defer s.mu.Unlock()
 		s.wanted = s.video
 	}
+	if cfg.OnCodec != nil {
+		cfg.OnCodec = s.changeCodec
+	}
 	track, request := p.Publish(cfg)
 	s.Track = track
 	p.must(request)
@@ -108,6 +121,12 @@ func (p *person) publish(cfg client.TrackConfig, interval time.Duration) *source
 		}
 	}()
 	return s
+}
+
+func (s *source) changeCodec(codec signalpb.Codec) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.codec, s.wanted = codec, true
 }
 
 func (s *source) requestKeyframe(int) {
@@ -131,8 +150,8 @@ func (s *source) capture(at time.Duration) error {
 	}
 	s.number, s.captured = s.number+1, at
 	for layer := range s.layers {
-		data := stamp{s.ID(), uint32(layer), s.number}.frame(keyframe)
-		if err := s.Write(client.Sample{Data: data, Time: at, Layer: layer, Level: 20}); err != nil {
+		data := stamp{s.ID(), uint32(layer), s.number}.frameIn(s.codec, keyframe)
+		if err := s.Write(client.Sample{Data: data, VP9: s.codec == signalpb.Codec_CODEC_VP9, Time: at, Layer: layer, Level: 20}); err != nil {
 			return err
 		}
 	}

@@ -4,10 +4,8 @@ package media
 
 import (
 	"math"
-	"slices"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -31,35 +29,6 @@ func Worth(published bool, heard time.Duration) time.Duration {
 		return heard
 	}
 	return heard + math.MinInt64
-}
-
-// PayloadTypes returns a transport's numbers for a codec and its RTX, or zeros.
-func PayloadTypes(t *signalpb.Transport, codec signalpb.Codec) (media, rtx uint8) {
-	switch codec {
-	case signalpb.Codec_CODEC_OPUS:
-		return uint8(t.OpusPayloadType), 0
-	case signalpb.Codec_CODEC_VP8:
-		return uint8(t.Vp8PayloadType), uint8(t.Vp8RtxPayloadType)
-	case signalpb.Codec_CODEC_H264:
-		return uint8(t.H264PayloadType), uint8(t.H264RtxPayloadType)
-	default:
-		return 0, 0
-	}
-}
-
-// TakesRTX reports whether a transport has RTX for any codec.
-func TakesRTX(t *signalpb.Transport) bool { return hasRTX(t, func(uint8) bool { return true }) }
-
-// IsRTX reports whether a transport's payload type is that of some codec's RTX.
-func IsRTX(t *signalpb.Transport, payloadType uint8) bool {
-	return hasRTX(t, func(rtx uint8) bool { return rtx == payloadType })
-}
-
-func hasRTX(t *signalpb.Transport, matches func(rtx uint8) bool) bool {
-	return slices.ContainsFunc(codec.Video, func(c signalpb.Codec) bool {
-		_, rtx := PayloadTypes(t, c)
-		return rtx != 0 && matches(rtx)
-	})
 }
 
 // Readable reports whether a track is in the clear, or has the encryption that a transport's client knows. Any other client would play it as noise.

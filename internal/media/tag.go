@@ -1,5 +1,7 @@
 package media
 
+import "github.com/lanternwork/lantern/proto/signalpb"
+
 // Tag is a packet's third CSRC, or 0 if it has none. It says how the slot renumbers its publisher's
 // stream, so that after a crash a client can tell whether what it is sent follows on from what it has played.
 type Tag uint32
@@ -10,9 +12,15 @@ const (
 	tagged  Tag = 1 << 30
 )
 
-// VideoTag is the Tag of a VP8 layer to whose picture id and TL0PICIDX a slot adds these.
-func VideoTag(layer int, picture uint16, base uint8) Tag {
-	return tagged | Tag(layer)<<24 | Tag(base)<<16 | Tag(picture&0x7fff)
+// VideoTag is the Tag of a layer of VP8 or VP9 to whose picture id and TL0PICIDX a slot adds these.
+// A publisher numbers its pictures straight on when it changes its codec, so the Tag tells that too.
+func VideoTag(c signalpb.Codec, layer int, picture uint16, base uint8) Tag {
+	const vp9 Tag = 1 << 26
+	tag := tagged | Tag(layer)<<24 | Tag(base)<<16 | Tag(picture&0x7fff)
+	if c == signalpb.Codec_CODEC_VP9 {
+		tag |= vp9
+	}
+	return tag
 }
 
 // AudioTag is the Tag of audio to whose timestamp a slot adds an offset.

@@ -11,7 +11,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/media"
+	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -165,7 +167,7 @@ func (d decision) publish(track *signalpb.Track) *signalpb.Error {
 	for _, id := range d.tracksOf[d.self] {
 		others = append(others, d.tracks[id])
 	}
-	if refusal := checkNewTrack(track, d.actor.Credentials.Transport, others); refusal != nil {
+	if refusal := d.checkNewTrack(track, d.actor.Credentials.Transport, others); refusal != nil {
 		return refusal
 	}
 	silenced := slices.Contains(d.actor.SilencedBefore, track.Source) && mayKeepMuted(d.grants, track.Source)
@@ -180,10 +182,12 @@ func (d decision) publish(track *signalpb.Track) *signalpb.Error {
 }
 
 // checkNewTrack refuses a track that does not fit its publisher's transport, or her other tracks.
-func checkNewTrack(track *signalpb.Track, transport *signalpb.Transport, others []*signalpb.Track) *signalpb.Error {
+func (s *State) checkNewTrack(track *signalpb.Track, transport *signalpb.Transport, others []*signalpb.Track) *signalpb.Error {
 	switch err := checkTrack(track, transport); {
 	case err != nil:
 		return refuse(signalpb.Error_CODE_INVALID, "%v", err)
+	case slices.Contains(codec.Better, track.Codec) && s.Version() < version.NewCodecs:
+		return TooNew("a track can be " + track.Codec.String())
 	case slices.ContainsFunc(others, func(other *signalpb.Track) bool { return other.Mid == track.Mid }):
 		return refuse(signalpb.Error_CODE_INVALID, "another track has the MID %q", track.Mid)
 	case len(others) >= MaxTracks:
@@ -229,7 +233,7 @@ func (d decision) subscribe(sub *signalpb.Subscription) *signalpb.Error {
 	if !fits(d.actor, sub.Slot, track) {
 		return refuse(signalpb.Error_CODE_INVALID, "track %d is %v, and slot %d is for the other kind of media", sub.Track, track.Codec, sub.Slot)
 	}
-	if payloadType, _ := media.PayloadTypes(transport, track.Codec); payloadType == 0 {
+	if !media.Plays(transport, track.Codec) {
 		return refuse(signalpb.Error_CODE_INVALID, "track %d is %v, which the transport cannot receive", sub.Track, track.Codec)
 	}
 	if !media.Readable(transport, track) {

@@ -92,7 +92,8 @@ func checkTransport(t *signalpb.Transport) error {
 	}
 	// RFC 5761 section 4: payload types from 64 to 95 would read as RTCP.
 	if !distinct(func(n uint32) bool { return n < 64 || n > 95 && n < 128 },
-		t.OpusPayloadType, t.RedPayloadType, t.Vp8PayloadType, t.Vp8RtxPayloadType, t.H264PayloadType, t.H264RtxPayloadType) {
+		t.OpusPayloadType, t.RedPayloadType, t.Vp8PayloadType, t.Vp8RtxPayloadType, t.H264PayloadType, t.H264RtxPayloadType,
+		t.Vp9PayloadType, t.Vp9RtxPayloadType, t.Av1PayloadType, t.Av1RtxPayloadType) {
 		return errors.New("payload types must differ, and lie in 1 to 63 or 96 to 127")
 	}
 	if !distinct(func(n uint32) bool { return n <= 255 },
@@ -127,8 +128,6 @@ func checkTrack(track *signalpb.Track, t *signalpb.Transport) error {
 		return fmt.Errorf("%v cannot carry %v", track.Codec, track.Source)
 	case !media.Readable(t, track):
 		return fmt.Errorf("the track has %v, and the transport %v", track.Encryption, t.Encryption)
-	case track.Encryption == signalpb.Encryption_ENCRYPTION_SFRAME && track.Codec == signalpb.Codec_CODEC_H264:
-		return errors.New("H.264 cannot be encrypted end to end")
 	case track.Mid == "" || len(track.Mid) > MaxLabel:
 		return fmt.Errorf("a MID has 1 to %d bytes", MaxLabel)
 	case len(track.Layers) == 0 || len(track.Layers) > MaxLayers || audio && len(track.Layers) > 1:
@@ -143,7 +142,7 @@ func checkTrack(track *signalpb.Track, t *signalpb.Transport) error {
 		}
 		rids[layer.Rid] = true
 	}
-	return nil
+	return checkCodecs(track, t)
 }
 
 func tooLong(what string, size, limit int) error {

@@ -52,7 +52,7 @@ func (s *State) judgeOffer(admission *clusterpb.Admission, grants *signalpb.Gran
 		return nil, needs(false, "subscribe")
 	}
 	for i, track := range admission.Tracks {
-		if refusal := cmp.Or(mayUnmute(grants, track.GetSource()), checkNewTrack(track, transport, admission.Tracks[:i])); refusal != nil {
+		if refusal := cmp.Or(mayUnmute(grants, track.GetSource()), s.checkNewTrack(track, transport, admission.Tracks[:i])); refusal != nil {
 			return nil, refusal
 		}
 		track = proto.CloneOf(track)
@@ -94,6 +94,7 @@ func (d decision) extend(more *signalpb.Transport) *signalpb.Error {
 func numbering(t *signalpb.Transport) []*uint32 {
 	return []*uint32{
 		&t.OpusPayloadType, &t.RedPayloadType, &t.Vp8PayloadType, &t.Vp8RtxPayloadType, &t.H264PayloadType, &t.H264RtxPayloadType,
+		&t.Vp9PayloadType, &t.Vp9RtxPayloadType, &t.Av1PayloadType, &t.Av1RtxPayloadType,
 		&t.MidExtension, &t.RidExtension, &t.RepairedRidExtension, &t.AudioLevelExtension, &t.TransportSequenceExtension, &t.OrientationExtension,
 	}
 }

@@ -23,10 +23,10 @@ func (s *State) FollowViews(viewers []uint32, talking Talking) []*logpb.Entry {
 	videos := slices.DeleteFunc(slices.Clone(s.Tracks()), func(t *signalpb.Track) bool { return t.Codec == signalpb.Codec_CODEC_OPUS })
 	// A crowd of viewers mostly has the same choice to make.
 	type question struct {
-		identity  string
-		shown     uint32
-		vp8, h264 bool
-		video     bool
+		identity string
+		shown    uint32
+		codecs   media.CodecSet
+		video    bool
 	}
 	answers := map[question]uint32{}
 	for _, id := range viewers {
@@ -39,7 +39,7 @@ func (s *State) FollowViews(viewers []uint32, talking Talking) []*logpb.Entry {
 			if slot >= Slots(t) {
 				continue
 			}
-			q := question{t.View.Identity, shownIn(m, slot), t.Vp8PayloadType != 0, t.H264PayloadType != 0, slot < t.VideoSlots}
+			q := question{t.View.Identity, shownIn(m, slot), media.Played(t), slot < t.VideoSlots}
 			track, known := answers[q]
 			if !known {
 				track = s.choose(m, slot, q.shown, videos, talking).GetId()
@@ -76,7 +76,7 @@ func (s *State) choose(m *logpb.Member, slot, shown uint32, candidates []*signal
 	var best *signalpb.Track
 	var bestRank []int64
 	for _, track := range candidates {
-		if payloadType, _ := media.PayloadTypes(t, track.Codec); payloadType == 0 || !fits(m, slot, track) || !media.Readable(t, track) || track.Viewers != nil {
+		if !media.Plays(t, track.Codec) || !fits(m, slot, track) || !media.Readable(t, track) || track.Viewers != nil {
 			continue
 		}
 		talked := talking[track.Participant]

@@ -63,6 +63,8 @@ const (
 	Invitations = 6
 	// Backups adds backups and restores, and the tombstones of deleted rooms.
 	Backups = 6
+	// NewCodecs adds VP9 and AV1, and lets a track change its codec.
+	NewCodecs = 6
 	// CommandSkew has an admin command's entry say how far the shard's clock is from wall time, as a join's does.
 	CommandSkew = 6
 	// IssuerLead tells an app's clock that is ahead from a shard's that is behind.

@@ -11,6 +11,7 @@ package clusterpb
 
 import (
 	logpb "github.com/lanternwork/lantern/proto/logpb"
+	signalpb "github.com/lanternwork/lantern/proto/signalpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -1285,6 +1286,8 @@ type LayerState struct {
 	Timeline *Timeline `protobuf:"bytes,12,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// An H.264 payload with the stream's SPS and PPSs, if they are known.
 	ParameterSets []byte `protobuf:"bytes,13,opt,name=parameter_sets,json=parameterSets,proto3" json:"parameter_sets,omitempty"`
+	// The run's, if that is not its track's own.
+	Codec         signalpb.Codec `protobuf:"varint,14,opt,name=codec,proto3,enum=lantern.signal.Codec" json:"codec,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1408,6 +1411,13 @@ func (x *LayerState) GetParameterSets() []byte {
 		return x.ParameterSets
 	}
 	return nil
+}
+
+func (x *LayerState) GetCodec() signalpb.Codec {
+	if x != nil {
+		return x.Codec
+	}
+	return signalpb.Codec(0)
 }
 
 // Timeline is how a layer's timestamps and VP8 picture ids are kept in order.
@@ -1622,7 +1632,7 @@ var File_clusterpb_handoff_proto protoreflect.FileDescriptor
 
 const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/handoff.proto\x12\x0flantern.cluster\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\x80\x01\n" +
+	"\x17clusterpb/handoff.proto\x12\x0flantern.cluster\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\"\x80\x01\n" +
 	"\x0eHandoffRequest\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12(\n" +
 	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\x12*\n" +
@@ -1729,7 +1739,7 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\x03rtx\x18\x04 \x01(\bR\x03rtx\x12/\n" +
 	"\x06window\x18\x05 \x01(\v2\x17.lantern.cluster.WindowR\x06window\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x12\n" +
-	"\x04time\x18\a \x01(\x03R\x04time\"\xa2\x03\n" +
+	"\x04time\x18\a \x01(\x03R\x04time\"\xcf\x03\n" +
 	"\n" +
 	"LayerState\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\rR\x05track\x12\x14\n" +
@@ -1747,7 +1757,8 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	" \x01(\x04R\x05first\x12\x10\n" +
 	"\x03run\x18\v \x01(\x04R\x03run\x125\n" +
 	"\btimeline\x18\f \x01(\v2\x19.lantern.cluster.TimelineR\btimeline\x12%\n" +
-	"\x0eparameter_sets\x18\r \x01(\fR\rparameterSets\"\x8e\x02\n" +
+	"\x0eparameter_sets\x18\r \x01(\fR\rparameterSets\x12+\n" +
+	"\x05codec\x18\x0e \x01(\x0e2\x15.lantern.signal.CodecR\x05codec\"\x8e\x02\n" +
 	"\bTimeline\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\rR\ttimestamp\x12\x18\n" +
 	"\apicture\x18\x02 \x01(\rR\apicture\x12\x18\n" +
@@ -1801,6 +1812,7 @@ var file_clusterpb_handoff_proto_goTypes = []any{
 	nil,                    // 17: lantern.cluster.HandoffState.DemandsEntry
 	(*logpb.Claim)(nil),    // 18: lantern.log.Claim
 	(*logpb.Tally)(nil),    // 19: lantern.log.Tally
+	(signalpb.Codec)(0),    // 20: lantern.signal.Codec
 }
 var file_clusterpb_handoff_proto_depIdxs = []int32{
 	18, // 0: lantern.cluster.HandoffRequest.claim:type_name -> lantern.log.Claim
@@ -1824,11 +1836,12 @@ var file_clusterpb_handoff_proto_depIdxs = []int32{
 	11, // 18: lantern.cluster.InboundState.window:type_name -> lantern.cluster.Window
 	16, // 19: lantern.cluster.LayerState.packets:type_name -> lantern.cluster.CachedPacket
 	15, // 20: lantern.cluster.LayerState.timeline:type_name -> lantern.cluster.Timeline
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	20, // 21: lantern.cluster.LayerState.codec:type_name -> lantern.signal.Codec
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_handoff_proto_init() }

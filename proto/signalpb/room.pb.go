@@ -87,6 +87,9 @@ const (
 	Codec_CODEC_OPUS        Codec = 1
 	Codec_CODEC_VP8         Codec = 2
 	Codec_CODEC_H264        Codec = 3
+	// These two need room version 6. VP9 is of profile 0.
+	Codec_CODEC_VP9 Codec = 4
+	Codec_CODEC_AV1 Codec = 5
 )
 
 // Enum value maps for Codec.
@@ -96,12 +99,16 @@ var (
 		1: "CODEC_OPUS",
 		2: "CODEC_VP8",
 		3: "CODEC_H264",
+		4: "CODEC_VP9",
+		5: "CODEC_AV1",
 	}
 	Codec_value = map[string]int32{
 		"CODEC_UNSPECIFIED": 0,
 		"CODEC_OPUS":        1,
 		"CODEC_VP8":         2,
 		"CODEC_H264":        3,
+		"CODEC_VP9":         4,
+		"CODEC_AV1":         5,
 	}
 )
 
@@ -137,7 +144,7 @@ type Encryption int32
 
 const (
 	Encryption_ENCRYPTION_NONE Encryption = 0
-	// RFC 9605, for Opus and VP8. docs/encryption.md has the format.
+	// RFC 9605, for Opus, VP8 and VP9. docs/encryption.md has the format.
 	Encryption_ENCRYPTION_SFRAME Encryption = 1
 	// That of LiveKit's clients.
 	Encryption_ENCRYPTION_LIVEKIT Encryption = 2
@@ -1669,7 +1676,10 @@ type Track struct {
 	Attributes map[string]string `protobuf:"bytes,8,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Encryption Encryption        `protobuf:"varint,9,opt,name=encryption,proto3,enum=lantern.signal.Encryption" json:"encryption,omitempty"`
 	// If set, nobody else receives the track but recorders. It needs room version 6.
-	Viewers       *Viewers `protobuf:"bytes,600,opt,name=viewers,proto3" json:"viewers,omitempty"`
+	Viewers *Viewers `protobuf:"bytes,600,opt,name=viewers,proto3" json:"viewers,omitempty"`
+	// VP9 or AV1, best first. The publisher sends one of these in codec's place, on the same SSRCs,
+	// while a Playable names it. Each needs RTX. A packet's payload type tells its codec.
+	BetterCodecs  []Codec `protobuf:"varint,10,rep,packed,name=better_codecs,json=betterCodecs,proto3,enum=lantern.signal.Codec" json:"better_codecs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1770,6 +1780,13 @@ func (x *Track) GetEncryption() Encryption {
 func (x *Track) GetViewers() *Viewers {
 	if x != nil {
 		return x.Viewers
+	}
+	return nil
+}
+
+func (x *Track) GetBetterCodecs() []Codec {
+	if x != nil {
+		return x.BetterCodecs
 	}
 	return nil
 }
@@ -1975,6 +1992,10 @@ type Transport struct {
 	Vp8RtxPayloadType  uint32 `protobuf:"varint,5,opt,name=vp8_rtx_payload_type,json=vp8RtxPayloadType,proto3" json:"vp8_rtx_payload_type,omitempty"`
 	H264PayloadType    uint32 `protobuf:"varint,6,opt,name=h264_payload_type,json=h264PayloadType,proto3" json:"h264_payload_type,omitempty"`
 	H264RtxPayloadType uint32 `protobuf:"varint,7,opt,name=h264_rtx_payload_type,json=h264RtxPayloadType,proto3" json:"h264_rtx_payload_type,omitempty"`
+	Vp9PayloadType     uint32 `protobuf:"varint,24,opt,name=vp9_payload_type,json=vp9PayloadType,proto3" json:"vp9_payload_type,omitempty"`
+	Vp9RtxPayloadType  uint32 `protobuf:"varint,25,opt,name=vp9_rtx_payload_type,json=vp9RtxPayloadType,proto3" json:"vp9_rtx_payload_type,omitempty"`
+	Av1PayloadType     uint32 `protobuf:"varint,26,opt,name=av1_payload_type,json=av1PayloadType,proto3" json:"av1_payload_type,omitempty"`
+	Av1RtxPayloadType  uint32 `protobuf:"varint,27,opt,name=av1_rtx_payload_type,json=av1RtxPayloadType,proto3" json:"av1_rtx_payload_type,omitempty"`
 	// Redundant Opus (RFC 2198). A client that names it may send it, and must take it.
 	RedPayloadType uint32 `protobuf:"varint,13,opt,name=red_payload_type,json=redPayloadType,proto3" json:"red_payload_type,omitempty"`
 	// Header extension ids, 1 to 255. If one that the worker sends is above 14, it
@@ -2104,6 +2125,34 @@ func (x *Transport) GetH264PayloadType() uint32 {
 func (x *Transport) GetH264RtxPayloadType() uint32 {
 	if x != nil {
 		return x.H264RtxPayloadType
+	}
+	return 0
+}
+
+func (x *Transport) GetVp9PayloadType() uint32 {
+	if x != nil {
+		return x.Vp9PayloadType
+	}
+	return 0
+}
+
+func (x *Transport) GetVp9RtxPayloadType() uint32 {
+	if x != nil {
+		return x.Vp9RtxPayloadType
+	}
+	return 0
+}
+
+func (x *Transport) GetAv1PayloadType() uint32 {
+	if x != nil {
+		return x.Av1PayloadType
+	}
+	return 0
+}
+
+func (x *Transport) GetAv1RtxPayloadType() uint32 {
+	if x != nil {
+		return x.Av1RtxPayloadType
 	}
 	return 0
 }
@@ -4285,7 +4334,7 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x11downlink_estimate\x18\n" +
 	" \x01(\rR\x10downlinkEstimate\x12\x16\n" +
 	"\x06paused\x18\v \x03(\rR\x06paused\x12\x12\n" +
-	"\x04path\x18\f \x01(\tR\x04path\"\xe3\x03\n" +
+	"\x04path\x18\f \x01(\tR\x04path\"\x9f\x04\n" +
 	"\x05Track\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\rR\vparticipant\x12.\n" +
@@ -4300,7 +4349,9 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\n" +
 	"encryption\x18\t \x01(\x0e2\x1a.lantern.signal.EncryptionR\n" +
 	"encryption\x122\n" +
-	"\aviewers\x18\xd8\x04 \x01(\v2\x17.lantern.signal.ViewersR\aviewers\x1a=\n" +
+	"\aviewers\x18\xd8\x04 \x01(\v2\x17.lantern.signal.ViewersR\aviewers\x12:\n" +
+	"\rbetter_codecs\x18\n" +
+	" \x03(\x0e2\x15.lantern.signal.CodecR\fbetterCodecs\x1a=\n" +
 	"\x0fAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\")\n" +
@@ -4317,7 +4368,8 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x06height\x18\x03 \x01(\rR\x06height\x12\x18\n" +
 	"\abitrate\x18\x04 \x01(\rR\abitrate\x12\x12\n" +
 	"\x04ssrc\x18\x05 \x01(\rR\x04ssrc\x12\x19\n" +
-	"\brtx_ssrc\x18\x06 \x01(\rR\artxSsrc\"\xab\t\n" +
+	"\brtx_ssrc\x18\x06 \x01(\rR\artxSsrc\"\xe1\n" +
+	"\n" +
 	"\tTransport\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x1f\n" +
 	"\vvideo_slots\x18\x02 \x01(\rR\n" +
@@ -4329,6 +4381,10 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x14vp8_rtx_payload_type\x18\x05 \x01(\rR\x11vp8RtxPayloadType\x12*\n" +
 	"\x11h264_payload_type\x18\x06 \x01(\rR\x0fh264PayloadType\x121\n" +
 	"\x15h264_rtx_payload_type\x18\a \x01(\rR\x12h264RtxPayloadType\x12(\n" +
+	"\x10vp9_payload_type\x18\x18 \x01(\rR\x0evp9PayloadType\x12/\n" +
+	"\x14vp9_rtx_payload_type\x18\x19 \x01(\rR\x11vp9RtxPayloadType\x12(\n" +
+	"\x10av1_payload_type\x18\x1a \x01(\rR\x0eav1PayloadType\x12/\n" +
+	"\x14av1_rtx_payload_type\x18\x1b \x01(\rR\x11av1RtxPayloadType\x12(\n" +
 	"\x10red_payload_type\x18\r \x01(\rR\x0eredPayloadType\x12#\n" +
 	"\rmid_extension\x18\b \x01(\rR\fmidExtension\x12#\n" +
 	"\rrid_extension\x18\t \x01(\rR\fridExtension\x124\n" +
@@ -4530,14 +4586,16 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x11SOURCE_MICROPHONE\x10\x01\x12\x11\n" +
 	"\rSOURCE_CAMERA\x10\x02\x12\x11\n" +
 	"\rSOURCE_SCREEN\x10\x03\x12\x17\n" +
-	"\x13SOURCE_SCREEN_AUDIO\x10\x04*M\n" +
+	"\x13SOURCE_SCREEN_AUDIO\x10\x04*k\n" +
 	"\x05Codec\x12\x15\n" +
 	"\x11CODEC_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"CODEC_OPUS\x10\x01\x12\r\n" +
 	"\tCODEC_VP8\x10\x02\x12\x0e\n" +
 	"\n" +
-	"CODEC_H264\x10\x03*P\n" +
+	"CODEC_H264\x10\x03\x12\r\n" +
+	"\tCODEC_VP9\x10\x04\x12\r\n" +
+	"\tCODEC_AV1\x10\x05*P\n" +
 	"\n" +
 	"Encryption\x12\x13\n" +
 	"\x0fENCRYPTION_NONE\x10\x00\x12\x15\n" +
@@ -4632,62 +4690,63 @@ var file_signalpb_room_proto_depIdxs = []int32{
 	48, // 13: lantern.signal.Track.attributes:type_name -> lantern.signal.Track.AttributesEntry
 	2,  // 14: lantern.signal.Track.encryption:type_name -> lantern.signal.Encryption
 	23, // 15: lantern.signal.Track.viewers:type_name -> lantern.signal.Viewers
-	23, // 16: lantern.signal.Restrict.viewers:type_name -> lantern.signal.Viewers
-	2,  // 17: lantern.signal.Transport.encryption:type_name -> lantern.signal.Encryption
-	27, // 18: lantern.signal.Transport.view:type_name -> lantern.signal.View
-	22, // 19: lantern.signal.Change.publish:type_name -> lantern.signal.Track
-	32, // 20: lantern.signal.Change.unpublish:type_name -> lantern.signal.Unpublish
-	33, // 21: lantern.signal.Change.mute:type_name -> lantern.signal.Mute
-	34, // 22: lantern.signal.Change.subscribe:type_name -> lantern.signal.Subscription
-	37, // 23: lantern.signal.Change.leave:type_name -> lantern.signal.Leave
-	26, // 24: lantern.signal.Change.reconnect:type_name -> lantern.signal.Transport
-	38, // 25: lantern.signal.Change.attributes:type_name -> lantern.signal.Attributes
-	39, // 26: lantern.signal.Change.metadata:type_name -> lantern.signal.Metadata
-	40, // 27: lantern.signal.Change.message:type_name -> lantern.signal.AppMessage
-	41, // 28: lantern.signal.Change.end:type_name -> lantern.signal.End
-	43, // 29: lantern.signal.Change.readmit:type_name -> lantern.signal.Readmit
-	11, // 30: lantern.signal.Change.grants:type_name -> lantern.signal.GrantsChange
-	13, // 31: lantern.signal.Change.policy:type_name -> lantern.signal.Policy
-	15, // 32: lantern.signal.Change.admit:type_name -> lantern.signal.Admit
-	17, // 33: lantern.signal.Change.start_recording:type_name -> lantern.signal.StartRecording
-	19, // 34: lantern.signal.Change.stop_recording:type_name -> lantern.signal.StopRecording
-	18, // 35: lantern.signal.Change.recording_layout:type_name -> lantern.signal.RecordingLayout
-	26, // 36: lantern.signal.Change.extend:type_name -> lantern.signal.Transport
-	35, // 37: lantern.signal.Change.grow_slots:type_name -> lantern.signal.GrowSlots
-	30, // 38: lantern.signal.Change.move:type_name -> lantern.signal.Move
-	24, // 39: lantern.signal.Change.restrict:type_name -> lantern.signal.Restrict
-	9,  // 40: lantern.signal.Event.joined:type_name -> lantern.signal.Participant
-	37, // 41: lantern.signal.Event.left:type_name -> lantern.signal.Leave
-	22, // 42: lantern.signal.Event.published:type_name -> lantern.signal.Track
-	32, // 43: lantern.signal.Event.unpublished:type_name -> lantern.signal.Unpublish
-	33, // 44: lantern.signal.Event.muted:type_name -> lantern.signal.Mute
-	38, // 45: lantern.signal.Event.attributes:type_name -> lantern.signal.Attributes
-	39, // 46: lantern.signal.Event.metadata:type_name -> lantern.signal.Metadata
-	40, // 47: lantern.signal.Event.message:type_name -> lantern.signal.AppMessage
-	41, // 48: lantern.signal.Event.ended:type_name -> lantern.signal.End
-	45, // 49: lantern.signal.Event.moved:type_name -> lantern.signal.Moved
-	12, // 50: lantern.signal.Event.granted:type_name -> lantern.signal.Granted
-	13, // 51: lantern.signal.Event.policy:type_name -> lantern.signal.Policy
-	16, // 52: lantern.signal.Event.recording:type_name -> lantern.signal.Recording
-	24, // 53: lantern.signal.Event.restricted:type_name -> lantern.signal.Restrict
-	34, // 54: lantern.signal.Event.subscribed:type_name -> lantern.signal.Subscription
-	44, // 55: lantern.signal.Event.reconnected:type_name -> lantern.signal.Reconnected
-	46, // 56: lantern.signal.Event.rejected:type_name -> lantern.signal.Error
-	43, // 57: lantern.signal.Event.readmitted:type_name -> lantern.signal.Readmit
-	42, // 58: lantern.signal.Event.barred:type_name -> lantern.signal.Barred
-	14, // 59: lantern.signal.Event.guest:type_name -> lantern.signal.Guest
-	36, // 60: lantern.signal.Event.slots_grown:type_name -> lantern.signal.AddedSlots
-	31, // 61: lantern.signal.Event.move_result:type_name -> lantern.signal.MoveResult
-	3,  // 62: lantern.signal.AddedSlots.kinds:type_name -> lantern.signal.SlotKind
-	5,  // 63: lantern.signal.Leave.reason:type_name -> lantern.signal.Leave.Reason
-	49, // 64: lantern.signal.Attributes.values:type_name -> lantern.signal.Attributes.ValuesEntry
-	6,  // 65: lantern.signal.End.reason:type_name -> lantern.signal.End.Reason
-	7,  // 66: lantern.signal.Error.code:type_name -> lantern.signal.Error.Code
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	1,  // 16: lantern.signal.Track.better_codecs:type_name -> lantern.signal.Codec
+	23, // 17: lantern.signal.Restrict.viewers:type_name -> lantern.signal.Viewers
+	2,  // 18: lantern.signal.Transport.encryption:type_name -> lantern.signal.Encryption
+	27, // 19: lantern.signal.Transport.view:type_name -> lantern.signal.View
+	22, // 20: lantern.signal.Change.publish:type_name -> lantern.signal.Track
+	32, // 21: lantern.signal.Change.unpublish:type_name -> lantern.signal.Unpublish
+	33, // 22: lantern.signal.Change.mute:type_name -> lantern.signal.Mute
+	34, // 23: lantern.signal.Change.subscribe:type_name -> lantern.signal.Subscription
+	37, // 24: lantern.signal.Change.leave:type_name -> lantern.signal.Leave
+	26, // 25: lantern.signal.Change.reconnect:type_name -> lantern.signal.Transport
+	38, // 26: lantern.signal.Change.attributes:type_name -> lantern.signal.Attributes
+	39, // 27: lantern.signal.Change.metadata:type_name -> lantern.signal.Metadata
+	40, // 28: lantern.signal.Change.message:type_name -> lantern.signal.AppMessage
+	41, // 29: lantern.signal.Change.end:type_name -> lantern.signal.End
+	43, // 30: lantern.signal.Change.readmit:type_name -> lantern.signal.Readmit
+	11, // 31: lantern.signal.Change.grants:type_name -> lantern.signal.GrantsChange
+	13, // 32: lantern.signal.Change.policy:type_name -> lantern.signal.Policy
+	15, // 33: lantern.signal.Change.admit:type_name -> lantern.signal.Admit
+	17, // 34: lantern.signal.Change.start_recording:type_name -> lantern.signal.StartRecording
+	19, // 35: lantern.signal.Change.stop_recording:type_name -> lantern.signal.StopRecording
+	18, // 36: lantern.signal.Change.recording_layout:type_name -> lantern.signal.RecordingLayout
+	26, // 37: lantern.signal.Change.extend:type_name -> lantern.signal.Transport
+	35, // 38: lantern.signal.Change.grow_slots:type_name -> lantern.signal.GrowSlots
+	30, // 39: lantern.signal.Change.move:type_name -> lantern.signal.Move
+	24, // 40: lantern.signal.Change.restrict:type_name -> lantern.signal.Restrict
+	9,  // 41: lantern.signal.Event.joined:type_name -> lantern.signal.Participant
+	37, // 42: lantern.signal.Event.left:type_name -> lantern.signal.Leave
+	22, // 43: lantern.signal.Event.published:type_name -> lantern.signal.Track
+	32, // 44: lantern.signal.Event.unpublished:type_name -> lantern.signal.Unpublish
+	33, // 45: lantern.signal.Event.muted:type_name -> lantern.signal.Mute
+	38, // 46: lantern.signal.Event.attributes:type_name -> lantern.signal.Attributes
+	39, // 47: lantern.signal.Event.metadata:type_name -> lantern.signal.Metadata
+	40, // 48: lantern.signal.Event.message:type_name -> lantern.signal.AppMessage
+	41, // 49: lantern.signal.Event.ended:type_name -> lantern.signal.End
+	45, // 50: lantern.signal.Event.moved:type_name -> lantern.signal.Moved
+	12, // 51: lantern.signal.Event.granted:type_name -> lantern.signal.Granted
+	13, // 52: lantern.signal.Event.policy:type_name -> lantern.signal.Policy
+	16, // 53: lantern.signal.Event.recording:type_name -> lantern.signal.Recording
+	24, // 54: lantern.signal.Event.restricted:type_name -> lantern.signal.Restrict
+	34, // 55: lantern.signal.Event.subscribed:type_name -> lantern.signal.Subscription
+	44, // 56: lantern.signal.Event.reconnected:type_name -> lantern.signal.Reconnected
+	46, // 57: lantern.signal.Event.rejected:type_name -> lantern.signal.Error
+	43, // 58: lantern.signal.Event.readmitted:type_name -> lantern.signal.Readmit
+	42, // 59: lantern.signal.Event.barred:type_name -> lantern.signal.Barred
+	14, // 60: lantern.signal.Event.guest:type_name -> lantern.signal.Guest
+	36, // 61: lantern.signal.Event.slots_grown:type_name -> lantern.signal.AddedSlots
+	31, // 62: lantern.signal.Event.move_result:type_name -> lantern.signal.MoveResult
+	3,  // 63: lantern.signal.AddedSlots.kinds:type_name -> lantern.signal.SlotKind
+	5,  // 64: lantern.signal.Leave.reason:type_name -> lantern.signal.Leave.Reason
+	49, // 65: lantern.signal.Attributes.values:type_name -> lantern.signal.Attributes.ValuesEntry
+	6,  // 66: lantern.signal.End.reason:type_name -> lantern.signal.End.Reason
+	7,  // 67: lantern.signal.Error.code:type_name -> lantern.signal.Error.Code
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_room_proto_init() }

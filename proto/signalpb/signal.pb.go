@@ -73,7 +73,7 @@ func (x Waiting_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Waiting_Reason.Descriptor instead.
 func (Waiting_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{21, 0}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type Quality_Level int32
@@ -129,7 +129,7 @@ func (x Quality_Level) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Quality_Level.Descriptor instead.
 func (Quality_Level) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{27, 0}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{28, 0}
 }
 
 // The first message on a connection is a Join, a Resume or a withdrawal.
@@ -375,6 +375,7 @@ type ServerMessage struct {
 	//	*ServerMessage_Qualities
 	//	*ServerMessage_WaitingRoom
 	//	*ServerMessage_Guests
+	//	*ServerMessage_Playable
 	//	*ServerMessage_Summary
 	//	*ServerMessage_Dtls
 	//	*ServerMessage_Handover
@@ -558,6 +559,15 @@ func (x *ServerMessage) GetGuests() *Guests {
 	return nil
 }
 
+func (x *ServerMessage) GetPlayable() *Playable {
+	if x != nil {
+		if x, ok := x.Kind.(*ServerMessage_Playable); ok {
+			return x.Playable
+		}
+	}
+	return nil
+}
+
 func (x *ServerMessage) GetSummary() *Summary {
 	if x != nil {
 		if x, ok := x.Kind.(*ServerMessage_Summary); ok {
@@ -679,6 +689,10 @@ type ServerMessage_Guests struct {
 	Guests *Guests `protobuf:"bytes,16,opt,name=guests,proto3,oneof"`
 }
 
+type ServerMessage_Playable struct {
+	Playable *Playable `protobuf:"bytes,17,opt,name=playable,proto3,oneof"`
+}
+
 type ServerMessage_Summary struct {
 	// Answers Report.wants_summary.
 	Summary *Summary `protobuf:"bytes,410,opt,name=summary,proto3,oneof"`
@@ -735,6 +749,8 @@ func (*ServerMessage_Qualities) isServerMessage_Kind() {}
 func (*ServerMessage_WaitingRoom) isServerMessage_Kind() {}
 
 func (*ServerMessage_Guests) isServerMessage_Kind() {}
+
+func (*ServerMessage_Playable) isServerMessage_Kind() {}
 
 func (*ServerMessage_Summary) isServerMessage_Kind() {}
 
@@ -2339,6 +2355,53 @@ func (x *Demand) GetLayers() uint32 {
 	return 0
 }
 
+// Playable lists the codecs that everybody in the room who may watch video can play, of those that Track.better_codecs
+// can have. It goes to the publishers of such tracks, and holds across handoffs until the next one. A publisher leaves
+// any other codec at once. It then waits 20 s before it takes a better one, since each change costs keyframes.
+type Playable struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Codecs        []Codec                `protobuf:"varint,1,rep,packed,name=codecs,proto3,enum=lantern.signal.Codec" json:"codecs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Playable) Reset() {
+	*x = Playable{}
+	mi := &file_signalpb_signal_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Playable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Playable) ProtoMessage() {}
+
+func (x *Playable) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_signal_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Playable.ProtoReflect.Descriptor instead.
+func (*Playable) Descriptor() ([]byte, []int) {
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Playable) GetCodecs() []Codec {
+	if x != nil {
+		return x.Codecs
+	}
+	return nil
+}
+
 // Paused lists the subscribed video tracks that the worker is holding back,
 // because the client's downlink or the worker has no room for them. They start
 // again by themselves. An Attached empties the list.
@@ -2351,7 +2414,7 @@ type Paused struct {
 
 func (x *Paused) Reset() {
 	*x = Paused{}
-	mi := &file_signalpb_signal_proto_msgTypes[20]
+	mi := &file_signalpb_signal_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2426,7 @@ func (x *Paused) String() string {
 func (*Paused) ProtoMessage() {}
 
 func (x *Paused) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[20]
+	mi := &file_signalpb_signal_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2439,7 @@ func (x *Paused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paused.ProtoReflect.Descriptor instead.
 func (*Paused) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{20}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Paused) GetTracks() []uint32 {
@@ -2401,7 +2464,7 @@ type Waiting struct {
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_signalpb_signal_proto_msgTypes[21]
+	mi := &file_signalpb_signal_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2476,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[21]
+	mi := &file_signalpb_signal_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2489,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{21}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Waiting) GetReason() Waiting_Reason {
@@ -2461,7 +2524,7 @@ type TryElsewhere struct {
 
 func (x *TryElsewhere) Reset() {
 	*x = TryElsewhere{}
-	mi := &file_signalpb_signal_proto_msgTypes[22]
+	mi := &file_signalpb_signal_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2536,7 @@ func (x *TryElsewhere) String() string {
 func (*TryElsewhere) ProtoMessage() {}
 
 func (x *TryElsewhere) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[22]
+	mi := &file_signalpb_signal_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2549,7 @@ func (x *TryElsewhere) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TryElsewhere.ProtoReflect.Descriptor instead.
 func (*TryElsewhere) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{22}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{23}
 }
 
 // LossyMessage carries an application's bytes that are soon out of date, such as
@@ -2507,7 +2570,7 @@ type LossyMessage struct {
 
 func (x *LossyMessage) Reset() {
 	*x = LossyMessage{}
-	mi := &file_signalpb_signal_proto_msgTypes[23]
+	mi := &file_signalpb_signal_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2582,7 @@ func (x *LossyMessage) String() string {
 func (*LossyMessage) ProtoMessage() {}
 
 func (x *LossyMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[23]
+	mi := &file_signalpb_signal_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2595,7 @@ func (x *LossyMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossyMessage.ProtoReflect.Descriptor instead.
 func (*LossyMessage) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{23}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LossyMessage) GetTopic() string {
@@ -2583,7 +2646,7 @@ type WaitingRoom struct {
 
 func (x *WaitingRoom) Reset() {
 	*x = WaitingRoom{}
-	mi := &file_signalpb_signal_proto_msgTypes[24]
+	mi := &file_signalpb_signal_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2658,7 @@ func (x *WaitingRoom) String() string {
 func (*WaitingRoom) ProtoMessage() {}
 
 func (x *WaitingRoom) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[24]
+	mi := &file_signalpb_signal_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2671,7 @@ func (x *WaitingRoom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingRoom.ProtoReflect.Descriptor instead.
 func (*WaitingRoom) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{24}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WaitingRoom) GetStore() uint64 {
@@ -2629,7 +2692,7 @@ type Guests struct {
 
 func (x *Guests) Reset() {
 	*x = Guests{}
-	mi := &file_signalpb_signal_proto_msgTypes[25]
+	mi := &file_signalpb_signal_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2704,7 @@ func (x *Guests) String() string {
 func (*Guests) ProtoMessage() {}
 
 func (x *Guests) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[25]
+	mi := &file_signalpb_signal_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2717,7 @@ func (x *Guests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guests.ProtoReflect.Descriptor instead.
 func (*Guests) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{25}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Guests) GetGuests() []*Guest {
@@ -2681,7 +2744,7 @@ type Qualities struct {
 
 func (x *Qualities) Reset() {
 	*x = Qualities{}
-	mi := &file_signalpb_signal_proto_msgTypes[26]
+	mi := &file_signalpb_signal_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +2756,7 @@ func (x *Qualities) String() string {
 func (*Qualities) ProtoMessage() {}
 
 func (x *Qualities) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[26]
+	mi := &file_signalpb_signal_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +2769,7 @@ func (x *Qualities) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Qualities.ProtoReflect.Descriptor instead.
 func (*Qualities) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{26}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Qualities) GetParticipants() []*Quality {
@@ -2747,7 +2810,7 @@ type Quality struct {
 
 func (x *Quality) Reset() {
 	*x = Quality{}
-	mi := &file_signalpb_signal_proto_msgTypes[27]
+	mi := &file_signalpb_signal_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +2822,7 @@ func (x *Quality) String() string {
 func (*Quality) ProtoMessage() {}
 
 func (x *Quality) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[27]
+	mi := &file_signalpb_signal_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +2835,7 @@ func (x *Quality) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quality.ProtoReflect.Descriptor instead.
 func (*Quality) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{27}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Quality) GetParticipant() uint32 {
@@ -2809,7 +2872,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	" \x01(\v2\x14.lantern.signal.JoinH\x00R\n" +
 	"withdrawal\x12\x1a\n" +
 	"\bposition\x18\x0f \x01(\x04R\bpositionB\x06\n" +
-	"\x04kind\"\x9d\b\n" +
+	"\x04kind\"\xd5\b\n" +
 	"\rServerMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x126\n" +
 	"\battached\x18\x02 \x01(\v2\x18.lantern.signal.AttachedH\x00R\battached\x12-\n" +
@@ -2826,7 +2889,8 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x05lossy\x18\r \x01(\v2\x1c.lantern.signal.LossyMessageH\x00R\x05lossy\x129\n" +
 	"\tqualities\x18\x0e \x01(\v2\x19.lantern.signal.QualitiesH\x00R\tqualities\x12@\n" +
 	"\fwaiting_room\x18\x0f \x01(\v2\x1b.lantern.signal.WaitingRoomH\x00R\vwaitingRoom\x120\n" +
-	"\x06guests\x18\x10 \x01(\v2\x16.lantern.signal.GuestsH\x00R\x06guests\x124\n" +
+	"\x06guests\x18\x10 \x01(\v2\x16.lantern.signal.GuestsH\x00R\x06guests\x126\n" +
+	"\bplayable\x18\x11 \x01(\v2\x18.lantern.signal.PlayableH\x00R\bplayable\x124\n" +
 	"\asummary\x18\x9a\x03 \x01(\v2\x17.lantern.signal.SummaryH\x00R\asummary\x12\x15\n" +
 	"\x04dtls\x18\xaa\x01 \x01(\fH\x00R\x04dtls\x12\x1d\n" +
 	"\bhandover\x18\xd8\x04 \x01(\fH\x00R\bhandover\x127\n" +
@@ -2975,7 +3039,9 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x06levels\x18\xd8\x04 \x03(\rR\x06levels\"6\n" +
 	"\x06Demand\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\rR\x05track\x12\x16\n" +
-	"\x06layers\x18\x02 \x01(\rR\x06layers\" \n" +
+	"\x06layers\x18\x02 \x01(\rR\x06layers\"9\n" +
+	"\bPlayable\x12-\n" +
+	"\x06codecs\x18\x01 \x03(\x0e2\x15.lantern.signal.CodecR\x06codecs\" \n" +
 	"\x06Paused\x12\x16\n" +
 	"\x06tracks\x18\x01 \x03(\rR\x06tracks\"\xbe\x01\n" +
 	"\aWaiting\x126\n" +
@@ -3029,7 +3095,7 @@ func file_signalpb_signal_proto_rawDescGZIP() []byte {
 }
 
 var file_signalpb_signal_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_signalpb_signal_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_signalpb_signal_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_signalpb_signal_proto_goTypes = []any{
 	(Waiting_Reason)(0),   // 0: lantern.signal.Waiting.Reason
 	(Quality_Level)(0),    // 1: lantern.signal.Quality.Level
@@ -3053,28 +3119,30 @@ var file_signalpb_signal_proto_goTypes = []any{
 	(*Goodbye)(nil),       // 19: lantern.signal.Goodbye
 	(*Talkers)(nil),       // 20: lantern.signal.Talkers
 	(*Demand)(nil),        // 21: lantern.signal.Demand
-	(*Paused)(nil),        // 22: lantern.signal.Paused
-	(*Waiting)(nil),       // 23: lantern.signal.Waiting
-	(*TryElsewhere)(nil),  // 24: lantern.signal.TryElsewhere
-	(*LossyMessage)(nil),  // 25: lantern.signal.LossyMessage
-	(*WaitingRoom)(nil),   // 26: lantern.signal.WaitingRoom
-	(*Guests)(nil),        // 27: lantern.signal.Guests
-	(*Qualities)(nil),     // 28: lantern.signal.Qualities
-	(*Quality)(nil),       // 29: lantern.signal.Quality
-	(*Summary)(nil),       // 30: lantern.signal.Summary
-	(*Error)(nil),         // 31: lantern.signal.Error
-	(*Transport)(nil),     // 32: lantern.signal.Transport
-	(*Track)(nil),         // 33: lantern.signal.Track
-	(*Roster)(nil),        // 34: lantern.signal.Roster
-	(*Grants)(nil),        // 35: lantern.signal.Grants
-	(*Event)(nil),         // 36: lantern.signal.Event
-	(Encryption)(0),       // 37: lantern.signal.Encryption
-	(*Participant)(nil),   // 38: lantern.signal.Participant
-	(SlotKind)(0),         // 39: lantern.signal.SlotKind
-	(*Subscription)(nil),  // 40: lantern.signal.Subscription
-	(*Change)(nil),        // 41: lantern.signal.Change
-	(*FreezeReport)(nil),  // 42: lantern.signal.FreezeReport
-	(*Guest)(nil),         // 43: lantern.signal.Guest
+	(*Playable)(nil),      // 22: lantern.signal.Playable
+	(*Paused)(nil),        // 23: lantern.signal.Paused
+	(*Waiting)(nil),       // 24: lantern.signal.Waiting
+	(*TryElsewhere)(nil),  // 25: lantern.signal.TryElsewhere
+	(*LossyMessage)(nil),  // 26: lantern.signal.LossyMessage
+	(*WaitingRoom)(nil),   // 27: lantern.signal.WaitingRoom
+	(*Guests)(nil),        // 28: lantern.signal.Guests
+	(*Qualities)(nil),     // 29: lantern.signal.Qualities
+	(*Quality)(nil),       // 30: lantern.signal.Quality
+	(*Summary)(nil),       // 31: lantern.signal.Summary
+	(*Error)(nil),         // 32: lantern.signal.Error
+	(*Transport)(nil),     // 33: lantern.signal.Transport
+	(*Track)(nil),         // 34: lantern.signal.Track
+	(*Roster)(nil),        // 35: lantern.signal.Roster
+	(*Grants)(nil),        // 36: lantern.signal.Grants
+	(*Event)(nil),         // 37: lantern.signal.Event
+	(Encryption)(0),       // 38: lantern.signal.Encryption
+	(*Participant)(nil),   // 39: lantern.signal.Participant
+	(SlotKind)(0),         // 40: lantern.signal.SlotKind
+	(*Subscription)(nil),  // 41: lantern.signal.Subscription
+	(*Change)(nil),        // 42: lantern.signal.Change
+	(*FreezeReport)(nil),  // 43: lantern.signal.FreezeReport
+	(Codec)(0),            // 44: lantern.signal.Codec
+	(*Guest)(nil),         // 45: lantern.signal.Guest
 }
 var file_signalpb_signal_proto_depIdxs = []int32{
 	4,  // 0: lantern.signal.ClientMessage.join:type_name -> lantern.signal.Join
@@ -3084,7 +3152,7 @@ var file_signalpb_signal_proto_depIdxs = []int32{
 	10, // 4: lantern.signal.ClientMessage.confirm:type_name -> lantern.signal.Confirm
 	16, // 5: lantern.signal.ClientMessage.reach:type_name -> lantern.signal.Reach
 	17, // 6: lantern.signal.ClientMessage.report:type_name -> lantern.signal.Report
-	25, // 7: lantern.signal.ClientMessage.lossy:type_name -> lantern.signal.LossyMessage
+	26, // 7: lantern.signal.ClientMessage.lossy:type_name -> lantern.signal.LossyMessage
 	19, // 8: lantern.signal.ClientMessage.goodbye:type_name -> lantern.signal.Goodbye
 	4,  // 9: lantern.signal.ClientMessage.withdrawal:type_name -> lantern.signal.Join
 	7,  // 10: lantern.signal.ServerMessage.attached:type_name -> lantern.signal.Attached
@@ -3094,47 +3162,49 @@ var file_signalpb_signal_proto_depIdxs = []int32{
 	15, // 14: lantern.signal.ServerMessage.pong:type_name -> lantern.signal.Ping
 	20, // 15: lantern.signal.ServerMessage.talkers:type_name -> lantern.signal.Talkers
 	21, // 16: lantern.signal.ServerMessage.demand:type_name -> lantern.signal.Demand
-	22, // 17: lantern.signal.ServerMessage.paused:type_name -> lantern.signal.Paused
-	23, // 18: lantern.signal.ServerMessage.waiting:type_name -> lantern.signal.Waiting
-	24, // 19: lantern.signal.ServerMessage.try_elsewhere:type_name -> lantern.signal.TryElsewhere
-	25, // 20: lantern.signal.ServerMessage.lossy:type_name -> lantern.signal.LossyMessage
-	28, // 21: lantern.signal.ServerMessage.qualities:type_name -> lantern.signal.Qualities
-	26, // 22: lantern.signal.ServerMessage.waiting_room:type_name -> lantern.signal.WaitingRoom
-	27, // 23: lantern.signal.ServerMessage.guests:type_name -> lantern.signal.Guests
-	30, // 24: lantern.signal.ServerMessage.summary:type_name -> lantern.signal.Summary
-	11, // 25: lantern.signal.ServerMessage.recalled:type_name -> lantern.signal.Recalled
-	31, // 26: lantern.signal.ServerMessage.closed:type_name -> lantern.signal.Error
-	32, // 27: lantern.signal.Join.transport:type_name -> lantern.signal.Transport
-	5,  // 28: lantern.signal.Join.previous:type_name -> lantern.signal.PreviousStay
-	33, // 29: lantern.signal.Join.tracks:type_name -> lantern.signal.Track
-	34, // 30: lantern.signal.Attached.roster:type_name -> lantern.signal.Roster
-	8,  // 31: lantern.signal.Attached.route:type_name -> lantern.signal.Route
-	35, // 32: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
-	36, // 33: lantern.signal.Attached.missed:type_name -> lantern.signal.Event
-	37, // 34: lantern.signal.Attached.encryption:type_name -> lantern.signal.Encryption
-	38, // 35: lantern.signal.Attached.hidden_self:type_name -> lantern.signal.Participant
-	39, // 36: lantern.signal.Route.added_slots:type_name -> lantern.signal.SlotKind
-	9,  // 37: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
-	34, // 38: lantern.signal.Recalled.roster:type_name -> lantern.signal.Roster
-	38, // 39: lantern.signal.Recalled.self:type_name -> lantern.signal.Participant
-	32, // 40: lantern.signal.Recalled.transport:type_name -> lantern.signal.Transport
-	40, // 41: lantern.signal.Recalled.subscriptions:type_name -> lantern.signal.Subscription
-	41, // 42: lantern.signal.Request.change:type_name -> lantern.signal.Change
-	41, // 43: lantern.signal.Request.new_change:type_name -> lantern.signal.Change
-	31, // 44: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
-	36, // 45: lantern.signal.Feed.events:type_name -> lantern.signal.Event
-	18, // 46: lantern.signal.Ping.checks:type_name -> lantern.signal.Checks
-	18, // 47: lantern.signal.Report.checks:type_name -> lantern.signal.Checks
-	42, // 48: lantern.signal.Report.freezes:type_name -> lantern.signal.FreezeReport
-	0,  // 49: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
-	43, // 50: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
-	29, // 51: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
-	1,  // 52: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	23, // 17: lantern.signal.ServerMessage.paused:type_name -> lantern.signal.Paused
+	24, // 18: lantern.signal.ServerMessage.waiting:type_name -> lantern.signal.Waiting
+	25, // 19: lantern.signal.ServerMessage.try_elsewhere:type_name -> lantern.signal.TryElsewhere
+	26, // 20: lantern.signal.ServerMessage.lossy:type_name -> lantern.signal.LossyMessage
+	29, // 21: lantern.signal.ServerMessage.qualities:type_name -> lantern.signal.Qualities
+	27, // 22: lantern.signal.ServerMessage.waiting_room:type_name -> lantern.signal.WaitingRoom
+	28, // 23: lantern.signal.ServerMessage.guests:type_name -> lantern.signal.Guests
+	22, // 24: lantern.signal.ServerMessage.playable:type_name -> lantern.signal.Playable
+	31, // 25: lantern.signal.ServerMessage.summary:type_name -> lantern.signal.Summary
+	11, // 26: lantern.signal.ServerMessage.recalled:type_name -> lantern.signal.Recalled
+	32, // 27: lantern.signal.ServerMessage.closed:type_name -> lantern.signal.Error
+	33, // 28: lantern.signal.Join.transport:type_name -> lantern.signal.Transport
+	5,  // 29: lantern.signal.Join.previous:type_name -> lantern.signal.PreviousStay
+	34, // 30: lantern.signal.Join.tracks:type_name -> lantern.signal.Track
+	35, // 31: lantern.signal.Attached.roster:type_name -> lantern.signal.Roster
+	8,  // 32: lantern.signal.Attached.route:type_name -> lantern.signal.Route
+	36, // 33: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
+	37, // 34: lantern.signal.Attached.missed:type_name -> lantern.signal.Event
+	38, // 35: lantern.signal.Attached.encryption:type_name -> lantern.signal.Encryption
+	39, // 36: lantern.signal.Attached.hidden_self:type_name -> lantern.signal.Participant
+	40, // 37: lantern.signal.Route.added_slots:type_name -> lantern.signal.SlotKind
+	9,  // 38: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
+	35, // 39: lantern.signal.Recalled.roster:type_name -> lantern.signal.Roster
+	39, // 40: lantern.signal.Recalled.self:type_name -> lantern.signal.Participant
+	33, // 41: lantern.signal.Recalled.transport:type_name -> lantern.signal.Transport
+	41, // 42: lantern.signal.Recalled.subscriptions:type_name -> lantern.signal.Subscription
+	42, // 43: lantern.signal.Request.change:type_name -> lantern.signal.Change
+	42, // 44: lantern.signal.Request.new_change:type_name -> lantern.signal.Change
+	32, // 45: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
+	37, // 46: lantern.signal.Feed.events:type_name -> lantern.signal.Event
+	18, // 47: lantern.signal.Ping.checks:type_name -> lantern.signal.Checks
+	18, // 48: lantern.signal.Report.checks:type_name -> lantern.signal.Checks
+	43, // 49: lantern.signal.Report.freezes:type_name -> lantern.signal.FreezeReport
+	44, // 50: lantern.signal.Playable.codecs:type_name -> lantern.signal.Codec
+	0,  // 51: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
+	45, // 52: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
+	30, // 53: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
+	1,  // 54: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_signal_proto_init() }
@@ -3171,6 +3241,7 @@ func file_signalpb_signal_proto_init() {
 		(*ServerMessage_Qualities)(nil),
 		(*ServerMessage_WaitingRoom)(nil),
 		(*ServerMessage_Guests)(nil),
+		(*ServerMessage_Playable)(nil),
 		(*ServerMessage_Summary)(nil),
 		(*ServerMessage_Dtls)(nil),
 		(*ServerMessage_Handover)(nil),
@@ -3185,7 +3256,7 @@ func file_signalpb_signal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_signalpb_signal_proto_rawDesc), len(file_signalpb_signal_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,27 +8,33 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// PictureMask keeps the 15 bits of a VP8 picture id.
-const PictureMask = 1<<15 - 1
+const (
+	// PictureMask keeps the 15 bits of a picture id.
+	PictureMask = 1<<15 - 1
+	// MaxTemporal is the highest temporal layer that is told from those above it.
+	MaxTemporal = 3
+)
 
 // Info describes one packet's payload. The zero value is a packet in the
 // middle of a base-layer frame.
 type Info struct {
-	// Picture is the VP8 picture id, and Base its TL0PICIDX.
+	// Picture is the picture id of VP8 or VP9, and Base its TL0PICIDX.
 	Picture uint16
 	Base    uint8
 	// Temporal is the frame's temporal layer.
 	Temporal uint8
-	// Key marks the first packet of a VP8 keyframe.
+	// Key marks the first packet of a keyframe, except in H.264.
 	Key bool
-	// Start marks a VP8 frame's first packet. Sync says that the frame depends
-	// only on the base layer, so that its temporal layer can be joined here.
+	// Start marks a frame's first packet, where the codec tells. Sync says
+	// that the frame's temporal layer can be joined here, from the one below it.
 	Start, Sync bool
 	// Units is what an H.264 payload holds.
 	Units Units
 
 	// Where the counters are in the payload, or 0.
 	pictureAt, baseAt, temporalAt uint8
+	// temporalShift is how many bits follow the temporal layer in its byte.
+	temporalShift uint8
 }
 
 // Inspect reads a payload. A malformed one yields the zero Info.
@@ -58,7 +64,8 @@ func (i *Info) Relabel(payload []byte, picture uint16, temporal uint8) {
 		i.Renumber(payload, 0, 0)
 	}
 	if i.temporalAt > 0 {
-		i.Temporal, payload[i.temporalAt] = temporal, temporal<<6|payload[i.temporalAt]&0x3f
+		rest := payload[i.temporalAt] & (1<<i.temporalShift - 1)
+		i.Temporal, payload[i.temporalAt] = temporal, temporal<<i.temporalShift|rest
 	}
 }
 

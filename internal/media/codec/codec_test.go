@@ -2,6 +2,7 @@ package codec
 
 import (
 	"bytes"
+	"reflect"
 	"testing"
 
 	"github.com/pion/rtp/codecs"
@@ -9,7 +10,7 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-const vp8, h264 = signalpb.Codec_CODEC_VP8, signalpb.Codec_CODEC_H264
+const vp8, h264, vp9, av1 = signalpb.Codec_CODEC_VP8, signalpb.Codec_CODEC_H264, signalpb.Codec_CODEC_VP9, signalpb.Codec_CODEC_AV1
 
 var payloads = []struct {
 	name    string
@@ -23,7 +24,7 @@ var payloads = []struct {
 	{"a later partition", vp8, []byte{0x11, 0x00}, Info{}},
 	{"a 7-bit picture id", vp8, []byte{0x90, 0x80, 0x11, 0x00}, Info{Start: true, Key: true}},
 	{"a key index alone", vp8, []byte{0x90, 0x10, 0xe1, 0x00}, Info{Start: true, Key: true}},
-	{"every field", vp8, []byte{0x90, 0xf0, 0xff, 0xfe, 0x07, 0xa0, 0x01}, Info{Start: true, Picture: 0x7ffe, Base: 7, Temporal: 2, Sync: true, pictureAt: 2, baseAt: 4, temporalAt: 5}},
+	{"every field", vp8, []byte{0x90, 0xf0, 0xff, 0xfe, 0x07, 0xa0, 0x01}, Info{Start: true, Picture: 0x7ffe, Base: 7, Temporal: 2, Sync: true, pictureAt: 2, baseAt: 4, temporalAt: 5, temporalShift: 6}},
 	{"a descriptor and no frame", vp8, []byte{0x90, 0xe0, 0x80, 0x01, 0x07, 0x00}, Info{}},
 	{"nothing", vp8, nil, Info{}},
 	{"an SPS", h264, []byte{0x67, 0x42}, Info{Units: SPS}},
@@ -33,6 +34,13 @@ var payloads = []struct {
 	{"a later fragment of it", h264, []byte{0x7c, 0x05, 0x88}, Info{Units: Slice}},
 	{"a later slice of it", h264, []byte{0x65, 0x40}, Info{Units: Slice}},
 	{"a length past the end", h264, []byte{0x78, 0xff, 0xff, 0x06, 0x67}, Info{}},
+	{"a bare keyframe of VP9", vp9, []byte{0x0c, 0x82}, Info{Start: true, Key: true}},
+	{"flexible mode", vp9, []byte{0xfc, 0x81, 0x02, 0x50, 0x02, 0x86}, Info{Start: true, Picture: 0x102, Temporal: 2, Sync: true, pictureAt: 1, temporalAt: 3, temporalShift: 5}},
+	{"a TL0PICIDX", vp9, []byte{0xa8, 0x81, 0x02, 0x00, 0x09, 0x82}, Info{Start: true, Key: true, Picture: 0x102, Base: 9, pictureAt: 1, temporalAt: 3, baseAt: 4, temporalShift: 5}},
+	{"a keyframe's second spatial layer", vp9, []byte{0x38, 0x03, 0x86}, Info{temporalAt: 1, temporalShift: 5}},
+	{"a descriptor of VP9 and no frame", vp9, []byte{0xa8, 0x81, 0x02, 0x00, 0x09}, Info{}},
+	{"a new sequence of AV1", av1, []byte{0x28, 0x0b}, Info{Start: true, Key: true}},
+	{"any other AV1", av1, []byte{0x10, 0x30}, Info{}},
 	{"audio", signalpb.Codec_CODEC_OPUS, []byte{0x10, 0x00}, Info{}},
 }
 
@@ -116,6 +124,42 @@ func FuzzInspect(f *testing.F) {
 		Inspect(vp8, changed).Renumber(changed, -picture, -base)
 		if !bytes.Equal(changed, payload) {
 			t.Fatalf("renumbering back gives %x", changed)
+		}
+	})
+}
+
+// VP9 reads as pion reads it, and renumbering changes the counters and nothing else.
+func FuzzInspectVP9(f *testing.F) {
+	for _, c := range payloads {
+		f.Add(c.payload, uint16(3), uint8(250))
+	}
+	f.Add([]byte{0xcc, 0x05, 0x86}, uint16(0x7fff), uint8(0))
+	f.Fuzz(func(t *testing.T, sent []byte, picture uint16, base uint8) {
+		payload := FormatOf(vp9).Normalize(nil, sent)
+		info, changed := Inspect(vp9, payload), bytes.Clone(payload)
+		info.Renumber(changed, picture, base)
+
+		var before, after codecs.VP9Packet
+		if frame, err := before.Unmarshal(sent); err != nil || len(frame) == 0 {
+			return
+		}
+		start := before.B && before.SID == 0
+		got := [...]any{info.Start, info.Key, info.Temporal, info.Sync, info.Base, info.Numbered(), info.Picture}
+		want := [...]any{start, start && !before.P, min(before.TID, MaxTemporal), before.U, before.TL0PICIDX, before.I, before.PictureID}
+		if got != want {
+			t.Fatalf("got %+v, and pion %+v", info, before)
+		}
+		if _, err := after.Unmarshal(changed); err != nil {
+			t.Fatal(err)
+		}
+		if before.I {
+			before.PictureID = (before.PictureID + picture) & PictureMask
+		}
+		if before.L && !before.F {
+			before.TL0PICIDX += base
+		}
+		if !reflect.DeepEqual(before, after) {
+			t.Fatalf("it is renumbered to %+v, want %+v", after, before)
 		}
 	})
 }

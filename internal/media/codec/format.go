@@ -8,45 +8,64 @@ type Format struct {
 	Audio bool
 	// Numbered says that its frames carry counters, which Info has. A stream can then resume after a crash with no keyframe.
 	Numbered bool
+	// RefersByNumber says that a frame names those that it depends on by their picture ids. Dropped frames must then leave their gaps.
+	RefersByNumber bool
 	// HasParameterSets says that a keyframe may depend on ParameterSets from long before it.
 	HasParameterSets bool
-	// DropsPadding says that viewers must not be sent the publisher's padding.
+	// DropsPadding says that viewers must not be sent the publisher's padding. Without counters
+	// a browser must count the padding to see that no picture is missing, and Chromium loses count in a burst.
 	DropsPadding bool
 
 	// Inspect yields the zero Info for a malformed payload.
 	Inspect func(payload []byte) Info
 	// Normalize returns the payload in the form that Info.Renumber needs. It appends to dst if that takes a change.
 	Normalize func(dst, payload []byte) []byte
-	// Grow makes a frame's last payload take in some bytes that are about to be appended.
+	// Grow makes a frame's last payload take in some bytes that are about to be appended. It is nil if a page could not take them off again.
 	Grow func(payload []byte, bytes int)
 	// MayReorder reports that the payload begins a frame which may be shown before earlier ones.
 	MayReorder func(payload []byte) bool
 }
 
 // Video lists the video codecs, with the one that nearly every client has first.
-var Video = []signalpb.Codec{signalpb.Codec_CODEC_VP8, signalpb.Codec_CODEC_H264}
+var Video = []signalpb.Codec{signalpb.Codec_CODEC_VP8, signalpb.Codec_CODEC_H264, signalpb.Codec_CODEC_VP9, signalpb.Codec_CODEC_AV1}
 
-// plain is a payload that is passed on unread.
-var plain = Format{
-	Inspect:    func([]byte) Info { return Info{} },
-	Normalize:  func(_, payload []byte) []byte { return payload },
-	Grow:       func([]byte, int) {},
-	MayReorder: func([]byte) bool { return false },
+// Better lists the codecs that a track may send in place of its own.
+var Better = []signalpb.Codec{signalpb.Codec_CODEC_VP9, signalpb.Codec_CODEC_AV1}
+
+var formats = func() (all [signalpb.Codec_CODEC_AV1 + 1]Format) {
+	for codec := range all {
+		all[codec] = newFormat(signalpb.Codec(codec))
+	}
+	return all
+}()
+
+// FormatOf returns a codec's format. The payloads of an unknown one are passed on unread.
+func FormatOf(codec signalpb.Codec) *Format {
+	if codec < 0 || int(codec) >= len(formats) {
+		codec = signalpb.Codec_CODEC_UNSPECIFIED
+	}
+	return &formats[codec]
 }
 
-// FormatOf returns a codec's format.
-func FormatOf(codec signalpb.Codec) Format {
-	f := plain
-	f.Codec = codec
+func newFormat(codec signalpb.Codec) Format {
+	f := Format{
+		Codec:      codec,
+		Inspect:    func([]byte) Info { return Info{} },
+		Normalize:  func(_, payload []byte) []byte { return payload },
+		Grow:       func([]byte, int) {},
+		MayReorder: func([]byte) bool { return false },
+	}
 	switch codec {
 	case signalpb.Codec_CODEC_OPUS:
 		f.Audio = true
 	case signalpb.Codec_CODEC_VP8:
 		f.Numbered, f.Inspect, f.Normalize = true, inspectVP8, Widen
+	case signalpb.Codec_CODEC_VP9:
+		f.Numbered, f.RefersByNumber, f.Inspect, f.Normalize = true, true, inspectVP9, widenVP9
 	case signalpb.Codec_CODEC_H264:
-		f.HasParameterSets, f.Inspect, f.Grow, f.MayReorder = true, inspectH264, GrowLastUnit, BeginsBFrame
-		// A browser must count the padding to see that no picture is missing, and Chromium loses count in a burst.
-		f.DropsPadding = true
+		f.HasParameterSets, f.DropsPadding, f.Inspect, f.Grow, f.MayReorder = true, true, inspectH264, GrowLastUnit, BeginsBFrame
+	case signalpb.Codec_CODEC_AV1:
+		f.DropsPadding, f.Inspect, f.Grow = true, inspectAV1, nil
 	case signalpb.Codec_CODEC_UNSPECIFIED:
 	}
 	return f

@@ -7,6 +7,7 @@ const (
 	extended, start, partition                 = 0x80, 0x10, 0x07
 	hasPicture, hasBase, hasTemporal, hasKeyID = 0x80, 0x40, 0x20, 0x10
 	longPicture, layerSync, interframe         = 0x80, 0x20, 0x01
+	vp8TemporalShift                           = 6
 )
 
 func inspectVP8(payload []byte) Info {
@@ -29,7 +30,8 @@ func inspectVP8(payload []byte) Info {
 			at++
 		}
 		if b[1]&hasTemporal != 0 {
-			info.temporalAt, info.Temporal, info.Sync = at, b[at]>>6, b[at]&layerSync != 0
+			info.temporalAt, info.temporalShift = at, vp8TemporalShift
+			info.Temporal, info.Sync = b[at]>>vp8TemporalShift, b[at]&layerSync != 0
 		}
 		if b[1]&(hasTemporal|hasKeyID) != 0 {
 			at++
@@ -46,7 +48,14 @@ func inspectVP8(payload []byte) Info {
 // Renumber needs. It returns any other payload as it is.
 func Widen(dst, payload []byte) []byte {
 	const at = 2
-	if len(payload) <= at || payload[0]&extended == 0 || payload[1]&hasPicture == 0 || payload[at]&longPicture != 0 {
+	if len(payload) <= at || payload[0]&extended == 0 || payload[1]&hasPicture == 0 {
+		return payload
+	}
+	return widenAt(dst, payload, at)
+}
+
+func widenAt(dst, payload []byte, at int) []byte {
+	if payload[at]&longPicture != 0 {
 		return payload
 	}
 	return append(append(append(dst, payload[:at]...), longPicture), payload[at:]...)

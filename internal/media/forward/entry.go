@@ -3,6 +3,8 @@ package forward
 import (
 	"slices"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/media"
 )
 
 // A video slot starts, or changes layers, at a keyframe: its entry. Of the keyframes that it may play, it takes the one that is nearest to the layer that it wants.
@@ -38,7 +40,9 @@ func (s *slot) entry(want, current *layer, now time.Duration) (*layer, *Packet) 
 	}
 	// A viewer that loses the first packets after a takeover's jump cannot know
 	// to ask for them, and has no picture until the next keyframe.
-	want.wantKeyframe(blank || s.stuck && urgent, now)
+	if s.plays(want) || !want.sending() {
+		want.wantKeyframe(blank || s.stuck && urgent, now)
+	}
 	return nil, nil
 }
 
@@ -46,7 +50,7 @@ func (s *slot) entry(want, current *layer, now time.Duration) (*layer, *Packet) 
 func (s *slot) keyframe(l, current *layer, liveOnly bool, now time.Duration) *Packet {
 	key := l.keyframe(liveOnly, l.track.freshAt(now))
 	switch {
-	case key == nil, s.abandoned && l == s.keyLayer && key.Index == s.keyIndex:
+	case key == nil, !s.plays(l), s.abandoned && l == s.keyLayer && key.Index == s.keyIndex:
 	case l.track.screen() && l.putAway(key, s.member.receivesSince):
 	case l == current && (!s.stuck || key.Index == s.keyIndex || !l.sending()):
 	case s.recovering(now) && key.Track == s.shown && key.Captured < s.captured+sameInstant: //mutant:entry-is-later
@@ -56,6 +60,9 @@ func (s *slot) keyframe(l, current *layer, liveOnly bool, now time.Duration) *Pa
 	}
 	return nil
 }
+
+// plays reports whether the viewer has the layer's present codec. If not, its publisher is about to change that.
+func (s *slot) plays(l *layer) bool { return media.Plays(s.member.transport, l.format.Codec) }
 
 // hasPassed reports that the slot has gone on to a later frame since a layer's keyframe came.
 // One that was behind when it came is still taken, or a layer that is always late could never be reached.

@@ -85,7 +85,7 @@ type fetcher struct {
 func (l *layer) fetchable() bool {
 	t := l.track
 	return t.publisher.resumes && //mutant:fetch-only-if-safe
-		(t.audio() || t.format.Numbered && t.resendsSafely())
+		(t.audio() || l.format.Numbered && l.resendsSafely())
 }
 
 // openingNow returns what the log should say may be fetched of the stream.

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -8,9 +9,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 const handoffStateHistory = 300 * time.Millisecond
@@ -93,11 +96,12 @@ func (r *Room) TakePrecopy(state *clusterpb.HandoffState, now time.Duration) {
 		if l.run != from.Run {
 			l.restart(from.Run)
 		}
+		l.format = codec.FormatOf(cmp.Or(from.Codec, l.track.info.Codec))
 		for _, p := range from.Packets {
 			kept := Packet{
-				Track: from.Track, Layer: l.number, Run: l.run, Index: p.Index,
+				Track: from.Track, Codec: l.format.Codec, Layer: l.number, Run: l.run, Index: p.Index,
 				Timestamp: p.Timestamp, Captured: time.Duration(p.Captured), Marker: p.Marker, Payload: p.Payload, Orientation: uint8(p.Orientation),
-				info: l.track.format.Inspect(p.Payload),
+				info: l.format.Inspect(p.Payload),
 			}
 			if p.ParameterSets != nil {
 				kept.parameterSets = &p.ParameterSets
@@ -330,7 +334,7 @@ func (l *layer) give(bytes int, now time.Duration) *clusterpb.LayerState {
 	state := &clusterpb.LayerState{
 		Track: l.track.info.Id, Layer: uint32(l.number), Ssrc: l.in.ssrc, Run: l.run, First: first, Next: l.next,
 		Heard: int64(l.heard), AnchorTimestamp: l.clock.timestamp, AnchorTime: int64(l.clock.at), KeyArrived: int64(l.keyArrived),
-		Timeline: l.timeline.export(), ParameterSets: l.parameterSets.Payload(),
+		Timeline: l.timeline.export(), ParameterSets: l.parameterSets.Payload(), Codec: l.betterCodec(),
 	}
 	for i := first; i < l.next && bytes > 0; i++ {
 		if p := l.at(i); p != nil && !p.given {
@@ -356,7 +360,15 @@ func (s *slot) giveBacklog(now time.Duration) *clusterpb.LayerState {
 	if packets == nil {
 		return nil
 	}
-	return &clusterpb.LayerState{Track: l.track.info.Id, Layer: uint32(l.number), Run: l.run, Packets: packets}
+	return &clusterpb.LayerState{Track: l.track.info.Id, Layer: uint32(l.number), Run: l.run, Codec: l.betterCodec(), Packets: packets}
+}
+
+// betterCodec returns the run's codec, unless that is its track's own.
+func (l *layer) betterCodec() signalpb.Codec {
+	if l.format == l.track.format {
+		return signalpb.Codec_CODEC_UNSPECIFIED
+	}
+	return l.format.Codec
 }
 
 func (p *Packet) give() *clusterpb.CachedPacket {

@@ -36,6 +36,8 @@ const (
 type layer struct {
 	track  *track
 	number int
+	// format is that of the run's codec.
+	format *codec.Format
 
 	run  uint64
 	next uint64 // Above the run's highest index; 0 before its first packet.

@@ -8,6 +8,7 @@ import (
 	"github.com/pion/rtp"
 
 	"github.com/lanternwork/lantern/internal/media"
+	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/index"
 )
@@ -152,7 +153,10 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 		m.suffering.inbound.note(lost, now)
 	}
 	p := &m.room.scratch.packet
-	*p = Packet{Index: indexBase + at, Timestamp: header.Timestamp, Marker: header.Marker, Payload: payload, Level: silentLevel}
+	*p = Packet{
+		Codec: media.CodecOf(l.track.info, m.transport, header.PayloadType),
+		Index: indexBase + at, Timestamp: header.Timestamp, Marker: header.Marker, Payload: payload, Level: silentLevel,
+	}
 	if l.track.muted || !l.afford(in, p, now) {
 		return true
 	}
@@ -208,8 +212,11 @@ func extension(header *rtp.Header, id uint32) []byte {
 
 // continues reports whether p belongs to the layer's present run.
 func (l *layer) continues(in *inbound, p *Packet) bool {
-	return l.next != 0 && in == l.in && p.Index <= l.next+maxHole && !l.endsOutage(p)
+	return l.next != 0 && in == l.in && p.Index <= l.next+maxHole && !l.endsOutage(p) && (p.Index < l.next || l.fits(p))
 }
+
+// fits reports whether p is of the run's codec. Padding is of none.
+func (l *layer) fits(p *Packet) bool { return p.Codec == l.format.Codec || len(p.Payload) == 0 }
 
 // endsOutage reports that p is a camera's first since a drain, and that the old owner had long been missing its packets.
 // A keyframe is then quicker than their repair.
@@ -274,17 +281,22 @@ func (l *layer) retransmitted(p *Packet, now time.Duration) {
 
 func (l *layer) admit(p *Packet, now time.Duration) {
 	t := l.track
-	p.Track, p.Layer, p.Run = t.info.Id, l.number, l.run
-	p.Payload = t.format.Normalize(t.room.scratch.widened[:0], p.Payload)
+	if l.next == 0 {
+		l.format = codec.FormatOf(p.Codec)
+	} else if !l.fits(p) {
+		return // It was sent before its publisher changed codecs.
+	}
+	p.Track, p.Codec, p.Layer, p.Run = t.info.Id, l.format.Codec, l.number, l.run
+	p.Payload = l.format.Normalize(t.room.scratch.widened[:0], p.Payload)
 	l.noteBFrame(p)
 	p.fetched = l.continued && l.wentElsewhere(p, now)
 	p.played = p.fetched || l.key == 0 && !t.audio() && l.predatesTurn(p, now) //mutant:entry-is-news
-	p.info = t.format.Inspect(p.Payload)
+	p.info = l.format.Inspect(p.Payload)
 	if !l.order(p, now) {
 		return
 	}
 	l.noteOrigin(p)
-	if t.format.HasParameterSets {
+	if l.format.HasParameterSets {
 		l.noteParameterSets(p)
 	}
 	p.Captured = l.clock.captured(p.Timestamp, t.rate, p.Index >= l.next && len(p.Payload) > 0, now)
@@ -306,11 +318,11 @@ func (l *layer) admit(p *Packet, now time.Duration) {
 	t.accept(p, now)
 }
 
-// resendsSafely reports whether a local publisher may be asked for the track's video again. Without RTX a browser
+// resendsSafely reports whether a local publisher may be asked for the layer's video again. Without RTX a browser
 // repeats the packet's index, and a new transport-wide number would have that index protect two different packets.
-func (t *track) resendsSafely() bool {
-	transport := t.publisher.transport
-	_, rtx := media.PayloadTypes(transport, t.info.Codec)
+func (l *layer) resendsSafely() bool {
+	transport := l.track.publisher.transport
+	_, rtx := media.PayloadTypes(transport, l.format.Codec)
 	return rtx != 0 || transport.TransportSequenceExtension == 0 //mutant:nack-only-if-safe
 }
 
@@ -322,7 +334,7 @@ func (u *uplink) repair(now time.Duration) {
 		for _, l := range t.layers {
 			l.replaceForsaken(now)
 			l.askForTail(now)
-			if l.losses.Missing() == 0 || !t.resendsSafely() {
+			if l.losses.Missing() == 0 || !l.resendsSafely() {
 				continue
 			}
 			m.wake(now)

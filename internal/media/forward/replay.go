@@ -5,6 +5,8 @@ import (
 
 	"github.com/pion/rtp"
 
+	"github.com/lanternwork/lantern/internal/media"
+	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/index"
 )
 
@@ -71,7 +73,8 @@ func (u *uplink) replayed(in *inbound, header *rtp.Header, index uint64, payload
 	var due time.Duration
 	var key bool
 	if logged {
-		due, key = now-in.lateBy(header.Timestamp, now), in.layer.track.format.Inspect(payload).OpensKeyframe()
+		sentIn := media.CodecOf(in.layer.track.info, u.member.transport, header.PayloadType)
+		due, key = now-in.lateBy(header.Timestamp, now), codec.Inspect(sentIn, payload).OpensKeyframe()
 	}
 	// Whatever was sent before a packet that this owner has accepted went to an earlier one.
 	// Video that is no older than that packet was only overtaken, by another layer's.

@@ -152,7 +152,7 @@ func (s *slot) resumeVideo(now time.Duration) (waits bool) {
 	t, m, from := s.track, s.member, s.mapping
 	l := t.layers[min(int(from.layer), len(t.layers)-1)]
 	absent := l.next == 0 && t.heard != 0 && now-t.since > 2*layerGrace
-	if now-m.room.started >= t.fetchSpan() || absent || l.next != 0 && !l.origin.continued || l.key != 0 ||
+	if now-m.room.started >= t.fetchSpan() || absent || l.next != 0 && !l.origin.continued || l.key != 0 || !s.plays(l) ||
 		m.downlink.tight() || (quality{l.number, allTemporal}).above(s.cap) {
 		s.pending = false
 		return false
@@ -251,9 +251,9 @@ func (g *segment) tag(m *Member, p *Packet) (tag media.Tag) {
 	case l.track.rate == audioRate:
 		tag = media.AudioTag(g.offset + l.origin.shift.timestamp)
 	case g.resumed && p.info.Start:
-		tag = media.VideoTag(l.number, g.resumedPicture, g.base)
+		tag = media.VideoTag(p.Codec, l.number, g.resumedPicture, g.base)
 	case p.info.Key:
-		tag = media.VideoTag(l.number, g.picture+l.origin.shift.picture, g.base)
+		tag = media.VideoTag(p.Codec, l.number, g.picture+l.origin.shift.picture, g.base)
 	default:
 		return 0
 	}

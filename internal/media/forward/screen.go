@@ -99,7 +99,7 @@ func (l *layer) tailPatience(now time.Duration) time.Duration {
 // askForTail asks for the packet after the newest, once a screen has fallen silent. No later one may come to show the hole.
 func (l *layer) askForTail(now time.Duration) {
 	m, patience := l.track.publisher, l.tailPatience(now)
-	if patience == 0 || !l.track.resendsSafely() {
+	if patience == 0 || !l.resendsSafely() {
 		return
 	}
 	again := max(m.roundTrip+pacerPause, patience)

@@ -49,7 +49,7 @@ type outlet struct {
 // could be used.
 func (s *slot) send(g *segment, p *Packet, now time.Duration) bool {
 	m := s.member
-	payloadType, _ := media.PayloadTypes(m.transport, g.layer.track.info.Codec)
+	payloadType, _ := media.PayloadTypes(m.transport, p.Codec)
 	var packet []byte
 	if s.repeats(g, p, now) && m.takesRED(g.layer.track) {
 		packet = g.appendRedundant(m, payloadType, p)
@@ -85,7 +85,7 @@ func (s *slot) resend(sequence uint16, now time.Duration) bool {
 		s.refreshIfLeftBehind(out, now)
 		return false
 	}
-	_, rtx := media.PayloadTypes(m.transport, g.layer.track.info.Codec)
+	_, rtx := media.PayloadTypes(m.transport, g.layer.format.Codec)
 	p := g.layer.at(g.in + out - g.out)
 	if rtx == 0 && s.repeat(out) {
 		return true
@@ -125,7 +125,7 @@ func (g *segment) appendPacket(m *Member, payloadType uint8, p *Packet, prefix [
 	packet = append(packet, p.Payload...)
 	p.info.Renumber(packet[payload:], g.picture, g.base)
 	if p.Marker && m.transport.FrameTrailers && !g.layer.track.audio() {
-		packet = m.appendTrailer(packet, payload, g.layer.track)
+		packet = m.appendTrailer(packet, payload, g.layer)
 	}
 	if size := g.layer.segmentPadding(p); size > 0 && prefix == nil {
 		return appendPadding(packet, size)

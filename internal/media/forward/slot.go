@@ -307,9 +307,12 @@ func (s *slot) advance(p *Packet, now time.Duration) {
 		g = s.split()
 		g.temporal = temporal
 	}
-	if p.info.Temporal > g.temporal || len(p.Payload) == 0 && g.layer.track.format.DropsPadding {
+	if p.info.Temporal > g.temporal || len(p.Payload) == 0 && g.layer.format.DropsPadding {
 		if p.info.Numbered() && p.Timestamp != s.skippedStamp {
-			s.skipped, s.skippedStamp, s.thinned = s.skipped+1, p.Timestamp, true
+			s.skippedStamp, s.thinned = p.Timestamp, true
+			if !g.layer.format.RefersByNumber {
+				s.skipped++
+			}
 		}
 		s.seen++
 		return

@@ -23,6 +23,8 @@ const (
 // Packet is a publisher's packet, decrypted and taken out of any RTX wrapping.
 type Packet struct {
 	Track uint32
+	// Codec is the same throughout a run.
+	Codec signalpb.Codec
 	Layer int
 	// Run changes when the layer's numbering breaks, and Index orders a run.
 	Run   uint64
@@ -88,7 +90,8 @@ type track struct {
 	// awaited is since when slots have waited without a break, looked when a Tick last saw to them, and lookAfter how soon another need.
 	awaited, looked, lookAfter time.Duration
 
-	format codec.Format
+	// format is that of its own codec. Its layers may be sent in a better one.
+	format *codec.Format
 }
 
 func newTrack(r *Room, info *signalpb.Track) *track {
@@ -97,7 +100,7 @@ func newTrack(r *Room, info *signalpb.Track) *track {
 		t.rate = audioRate
 	}
 	for number := range info.Layers {
-		t.layers = append(t.layers, &layer{track: t, number: number})
+		t.layers = append(t.layers, &layer{track: t, number: number, format: t.format})
 	}
 	return t
 }
@@ -141,7 +144,7 @@ func (t *track) accept(p *Packet, now time.Duration) {
 	if p.Run != l.run {
 		l.restart(p.Run)
 	}
-	l.origin = p.origin
+	l.origin, l.format = p.origin, codec.FormatOf(p.Codec)
 	if t.audio() {
 		l.hear(p)
 		if !t.heldUp(p, now) {

@@ -12,9 +12,9 @@ const (
 
 // appendTrailer repeats the epoch and the track at the end of a video frame's last packet, whose payload begins
 // at an offset. Safari before 26 hides a video frame's CSRCs from the page, whose epoch gate needs them.
-func (m *Member) appendTrailer(packet []byte, payload int, t *track) []byte {
-	t.format.Grow(packet[payload:], trailerSize)
+func (m *Member) appendTrailer(packet []byte, payload int, l *layer) []byte {
+	l.format.Grow(packet[payload:], trailerSize)
 	packet = binary.BigEndian.AppendUint32(packet, m.room.epoch)
-	packet = binary.BigEndian.AppendUint32(packet, t.info.Id)
+	packet = binary.BigEndian.AppendUint32(packet, l.track.info.Id)
 	return append(packet, trailerMagic...)
 }

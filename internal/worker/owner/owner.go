@@ -41,6 +41,7 @@ type Owner struct {
 	guestList   *guestList
 	waitingRoom *waitingRoom
 	demands     *demands
+	playable    *playable
 	views       *views
 	transports  *transports
 	attendance  *attendance
@@ -85,6 +86,7 @@ func New(host *Host, shard int, assign *clusterpb.Assign, prepared *Preparation)
 	o.meeting.admittedUntil = admittedUntil(assign.GetLog().GetClaim())
 	o.waitingRoom = &waitingRoom{ownership: shared, journal: o.journal, meeting: o.meeting, audience: o.audience, list: o.guestList}
 	o.demands = &demands{ownership: shared, people: o.people, byTrack: map[uint32]*demand{}}
+	o.playable = &playable{ownership: shared, people: o.people, publishers: map[uint32]uint32{}}
 	o.views = &views{ownership: shared, journal: o.journal}
 	o.transports = &transports{ownership: shared, journal: o.journal, people: o.people, media: o.media}
 	o.attendance = &attendance{ownership: shared, journal: o.journal, people: o.people}
@@ -96,7 +98,7 @@ func New(host *Host, shard int, assign *clusterpb.Assign, prepared *Preparation)
 	o.recorders = &recorders{ownership: shared, journal: o.journal, meeting: o.meeting, people: o.people}
 	o.reception = &reception{
 		ownership: shared, journal: o.journal, retention: o.retention, people: o.people, audience: o.audience,
-		talkers: o.talkers, qualities: o.qualities, waitingRoom: o.waitingRoom, demands: o.demands, transports: o.transports, requests: o.requests,
+		talkers: o.talkers, qualities: o.qualities, waitingRoom: o.waitingRoom, demands: o.demands, playable: o.playable, transports: o.transports, requests: o.requests,
 		recorders: o.recorders, summaries: o.summaries, movers: o.movers, flushes: o.flushes,
 	}
 	o.incoming, o.outgoing = &incomingDrain{owner: o}, &outgoingDrain{owner: o}
@@ -143,6 +145,7 @@ func (o *Owner) tick() {
 		o.qualities.tick(now)
 		o.summaries.tick(now)
 		o.demands.lower(now)
+		o.playable.review()
 	case Releasing:
 		o.tickWithin(TickInterval / 4)
 		o.resend()
@@ -174,6 +177,7 @@ func (o *Owner) apply(entry *logpb.Entry) {
 	switch kind := event.GetKind().(type) {
 	case *signalpb.Event_Joined:
 		o.addPerson(&logpb.Member{Participant: kind.Joined, Credentials: entry.GetCredentials(), JoinedAt: event.Position})
+		o.playable.note(kind.Joined.Id)
 	case *signalpb.Event_Left:
 		p := o.people[kind.Left.Participant]
 		o.audience.dismiss(p, "the participant has left the room", shortCatchUp)
@@ -193,6 +197,7 @@ func (o *Owner) apply(entry *logpb.Entry) {
 			p.reader.Grant(kind.Granted.Grants, event.Position)
 			p.peer.Listen(p.grants().Subscribe)
 			o.guestList.granted(p)
+			o.playable.note(p.id)
 		}
 	case *signalpb.Event_Published:
 		o.addTrack(kind.Published)
@@ -208,6 +213,7 @@ func (o *Owner) apply(entry *logpb.Entry) {
 		o.people[event.Actor].peer.Subscribe(kind.Subscribed)
 	case *signalpb.Event_SlotsGrown:
 		o.transports.grow(o.people[event.Actor], kind.SlotsGrown.GetKinds())
+		o.playable.note(event.Actor)
 	case *signalpb.Event_Reconnected:
 		if p := o.people[event.Actor]; kind.Reconnected.GetExtended() {
 			p.peer.Extend(entry.GetTransport())
@@ -215,6 +221,7 @@ func (o *Owner) apply(entry *logpb.Entry) {
 			o.summaries.reconnected(p)
 			o.transports.replace(p, entry.GetTransport(), event.Counter)
 		}
+		o.playable.note(event.Actor)
 	case *signalpb.Event_Ended:
 		for _, id := range slices.Sorted(maps.Keys(o.people)) { // In order, so that a seed replays.
 			o.audience.dismiss(o.people[id], "the room has ended", min(shortCatchUp, sweepFanOut/len(o.people)))
@@ -223,6 +230,7 @@ func (o *Owner) apply(entry *logpb.Entry) {
 		clear(o.people)
 		o.regulars.byIdentity.Clear()
 		clear(o.demands.byTrack)
+		clear(o.playable.publishers)
 		o.media.Close()
 		o.tickWithin(0)
 	}
@@ -244,11 +252,13 @@ func (o *Owner) addTrack(track *signalpb.Track) {
 	p.tracks = append(p.tracks, track.Id)
 	o.summaries.senders[track.Id] = p
 	o.demands.add(track)
+	o.playable.add(track)
 	o.media.Publish(track)
 }
 
 func (o *Owner) removeTrack(track uint32) {
 	delete(o.demands.byTrack, track)
+	delete(o.playable.publishers, track)
 	o.summaries.trackEnded(track)
 	o.media.Unpublish(track)
 }

@@ -34,6 +34,7 @@ type reception struct {
 	qualities   *qualities
 	waitingRoom *waitingRoom
 	demands     *demands
+	playable    *playable
 	transports  *transports
 	requests    *requests
 	recorders   *recorders
@@ -399,6 +400,7 @@ func (r *reception) greet(sessions []*Session, tellTalkers bool) {
 			s.send(r.transports.pausedMessage(s.person))
 		}
 		r.demands.tell(s)
+		r.playable.tell(s)
 	}
 }
 
