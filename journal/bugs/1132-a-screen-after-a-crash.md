@@ -15,6 +15,9 @@ We logged each keyframe and request, and found one more cost. The successor's re
 
 None was kept. We did not build a first keyframe of half the size. It would come within 2 s, but small text could not be read in it, and the readable one would come later than now.
 
+**The floor.** In the marked test the page takes 2.2 s. The rest of the cut frame has the uplink for 0.85 s, the next frame for 0.1 s and the keyframe for 1.05 s, and the two paths add 0.08 s.
+So no worker that needs a keyframe can meet 2 s there. It would have to finish the cut frame, whose start the presenter has forgotten, and so needs a copy of that from the failed worker.
+
 **Next to try.** Let the SDK tell the successor by signalling that it has restarted its encoder.
 
 **Test.** `TestAPageThatACrashHasCutIsShownWithinTwoSeconds` is expected to fail. Its publisher finishes the cut frame, as one without the SDK does.

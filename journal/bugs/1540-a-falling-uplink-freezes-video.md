@@ -40,3 +40,4 @@ That test now passes the limit in most runs but not all, so it checks only safet
 
 **A deep queue.** A trace of that marked test showed a viewer's own request getting through during the overflow, and being repeated, which put two sets of keyframes into the queue. No request now goes out meanwhile, and the gap fell from 3.05 to 2.55 s.
 A longer hold (1.1 or 1.4 s) gave 2.6 s, a shorter one (0.5 s) 4.75 s, and adding the queue's delay to the wait between requests gained 50 ms. For the last second frames are decoded, but over 400 ms late, since the test's publisher drains its queue slowly. The mark stays.
+By arithmetic the worker has little left to gain. The queue is 500 ms long when the estimate falls, the keyframe adds 176, and the publisher then leaves a third of the link free. Frames are in time again 1.1 s after that keyframe, which cannot be made before the first second is over.
