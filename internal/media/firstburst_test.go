@@ -3,10 +3,13 @@ package media_test
 import (
 	"testing"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/knownbug"
 )
 
 // Her link carries all three tiles, so it has no estimate. See journal/bugs/821-new-tiles-hold-up-audio.md.
 func TestTilesThatStartFromTheCacheDoNotHoldUpAudio(t *testing.T) {
+	knownbug.Expect(t, "her audio stopped for")
 	c := newCall(1)
 	v := c.join(0)
 	v.down.Rate = 4 * mbit

@@ -21,6 +21,16 @@ Most of those queues were built in one instant: a tile starts from the cache, wi
 In a repeat of the last row, 63 of the 84 gaps were in the first rush of joins. Pacing only spreads the burst: the queue still fills, and listeners lose as much speech.
 To keep it short, every link would have to be paced at a few Mbit/s until it is measured. That would slow the first pictures of everybody with a fast link, so none was kept.
 
+**A window.** The commit "Try holding a newcomer's first burst until her feedback comes" sends 64 KB from the caches, and the rest once feedback has measured the link. It passes the marked test, but little of that showed on real processes, so it was removed.
+
+| | Without | With |
+| --- | --- | --- |
+| The test's audio gap at 3, 4 and 6 Mbit/s, mean of 20 seeds, in ms | 219, 218, 217 | 193, 144, 101 |
+| 400 joins at 4 Mbit/s, in one run: audio gaps of over 150 and 200 ms | 62, 12 | 50, 10 |
+| 400 joins with no limit: first pictures at p99, in ms | 115 | 192 |
+
+Three live keyframes probably fill such a link's queue as well as a cache does.
+
 **Next.** Start a new viewer's tiles on their lowest layer, and measure her link from that burst before the larger layers follow.
 
 **Test.** `TestTilesThatStartFromTheCacheDoNotHoldUpAudio` is marked as expected to fail. Its listener's audio stops for 224 ms.

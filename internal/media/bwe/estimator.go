@@ -57,7 +57,6 @@ type Estimator struct {
 	brake    brake
 	cross    crossTraffic
 	bursts   bursts
-	opening  opening
 	busy     time.Duration // when the link will have delivered all that was sent
 	idle     time.Duration // when it last had
 	repaired time.Duration // when the share for repairs behind a backlog will be whole again
@@ -106,7 +105,6 @@ func (e *Estimator) Sent(sequence uint16, size int, audio bool, now time.Duratio
 	e.history.add(sequence, size, audio, now)
 	e.prober.sent(now)
 	e.bursts.sent(size, now)
-	e.opening.left -= size
 	rate := e.pace(now)
 	if rate == 0 {
 		return
@@ -146,7 +144,7 @@ func (e *Estimator) Ready(now time.Duration) bool {
 	if e.Probing(now) {
 		return e.Pad(now)
 	}
-	return e.busy <= now+paceBurst && e.bursts.ready(now) && e.opening.ready(now)
+	return e.busy <= now+paceBurst && e.bursts.ready(now)
 }
 
 // AdmitRepair is Ready for a retransmission, which goes ahead of video that waits. A few pass
@@ -247,9 +245,6 @@ func (e *Estimator) Feedback(p feedback.Packet, now time.Duration) bool {
 				e.busy = min(e.busy, now)
 			}
 		}
-	}
-	if e.newest.sent > e.opening.began || alarm.rate > 0 {
-		e.opening.until = 0
 	}
 	if e.history.lost > lost+1 {
 		e.spilled = now

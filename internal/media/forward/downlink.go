@@ -122,27 +122,6 @@ func (m *Member) Paused() (tracks []uint32) {
 // tight reports that the link has no room to replay from an old keyframe.
 func (d *downlink) tight() bool { return d.Estimate() > 0 }
 
-// open comes before a slot starts at a layer's keyframe. Nothing is known of a newcomer's link, and her first tiles may
-// bring some hundreds of milliseconds from their caches, behind which her sound would wait. No tile that is under way is held up for that.
-func (d *downlink) open(l *layer, now time.Duration) {
-	m := d.member
-	if m.uplink.inherited || l.track.screen() || now-l.keyArrived < keyframeLive {
-		return
-	}
-	for s := range m.slots.video() {
-		if s.packets > 0 && now-s.keyAt > keyframeLive {
-			return
-		}
-	}
-	bytes := 0
-	for i := l.key; i < l.next; i++ {
-		if p := l.at(i); p != nil {
-			bytes += len(p.Payload) + packetOverhead
-		}
-	}
-	d.Open(bytes, m.roundTrip+feedbackInterval, now)
-}
-
 // allocate sets each video slot's cap.
 func (d *downlink) allocate(now time.Duration) {
 	m := d.member

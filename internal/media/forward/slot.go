@@ -145,7 +145,6 @@ func (s *slot) pump(now time.Duration) {
 			if current != nil && l != current && !m.downlink.tight() {
 				s.catchUp(current, current, key.Captured-sameInstant, now)
 			}
-			m.downlink.open(l, now)
 			s.openStream(now)
 			s.begin(l, key, now)
 			s.keyLayer, s.keyIndex, s.keyAt, s.stuck, s.abandoned = l, key.Index, now, false, false
