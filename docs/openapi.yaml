@@ -161,6 +161,94 @@ paths:
         default:
           $ref: '#/components/responses/Error'
       summary: Show a room and its people
+  /v1/rooms/{room}/dispatches:
+    post:
+      operationId: createDispatch
+      parameters:
+        - description: The room's name.
+          in: path
+          name: room
+          required: true
+          schema:
+            type: string
+        - description: Makes the call apply only to the meeting whose roster had this `life`.
+          in: query
+          name: life
+          required: false
+          schema:
+            type: string
+        - description: Makes the call safe to repeat with the same key and body.
+          in: header
+          name: Idempotency-Key
+          required: false
+          schema:
+            type: string
+        - description: 'For a repeat: the `first_tried` of the 504, or the time of a first try that got no answer. It keeps the call out of later meetings.'
+          in: header
+          name: Lantern-First-Tried
+          required: false
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/admin.NewDispatch'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/admin.Dispatch'
+          description: Done.
+        default:
+          $ref: '#/components/responses/Error'
+      summary: Send for an agent's bot
+  /v1/rooms/{room}/dispatches/{dispatch}:
+    delete:
+      operationId: deleteDispatch
+      parameters:
+        - description: The room's name.
+          in: path
+          name: room
+          required: true
+          schema:
+            type: string
+        - description: The dispatch's id.
+          in: path
+          name: dispatch
+          required: true
+          schema:
+            type: string
+        - description: Makes the call apply only to the meeting whose roster had this `life`.
+          in: query
+          name: life
+          required: false
+          schema:
+            type: string
+        - description: Makes the call safe to repeat with the same key and body.
+          in: header
+          name: Idempotency-Key
+          required: false
+          schema:
+            type: string
+        - description: 'For a repeat: the `first_tried` of the 504, or the time of a first try that got no answer. It keeps the call out of later meetings.'
+          in: header
+          name: Lantern-First-Tried
+          required: false
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/admin.Dispatch'
+          description: Done.
+        default:
+          $ref: '#/components/responses/Error'
+      summary: Delete a dispatch, and put its bots out
   /v1/rooms/{room}/end:
     post:
       operationId: endMeeting
@@ -1028,6 +1116,11 @@ components:
       type: object
     admin.CreateRoom:
       properties:
+        dispatches:
+          description: The meeting's first dispatches, in place of the one for the agent with no name. They are not saved, and a meeting takes them once.
+          items:
+            $ref: '#/components/schemas/admin.NewDispatch'
+          type: array
         expected_size:
           format: int64
           type: integer
@@ -1041,6 +1134,24 @@ components:
           description: The settings are for one meeting only, and the room is not saved.
           type: boolean
       type: object
+    admin.Dispatch:
+      properties:
+        asked:
+          $ref: '#/components/schemas/admin.NewDispatch'
+        created:
+          format: date-time
+          type: string
+        id:
+          type: string
+        jobs:
+          description: One for the room, or one for each person. Each is listed once a server has taken it.
+          items:
+            $ref: '#/components/schemas/admin.Job'
+          type: array
+        type:
+          description: 'room, publisher or participant: that of the first server to take one of its jobs. Until then it is empty.'
+          type: string
+      type: object
     admin.Error:
       properties:
         code:
@@ -1049,6 +1160,36 @@ components:
           description: 'With a 504 to a call that has an Idempotency-Key: what its repeats must send as Lantern-First-Tried.'
           type: string
         message:
+          type: string
+      type: object
+    admin.Job:
+      description: Job is the work of one bot at a time.
+      properties:
+        attempt:
+          description: Counts from 1.
+          format: int64
+          type: integer
+        id:
+          description: Each attempt has its own.
+          type: string
+        identity:
+          description: The bot's identity.
+          type: string
+        problem:
+          description: Why the last attempt was given up.
+          type: string
+        server:
+          description: The id of the agent's server that took it.
+          type: string
+        started:
+          description: When the attempt began.
+          format: date-time
+          type: string
+        state:
+          description: starting, running, waiting (for another attempt), finished or failed.
+          type: string
+        subject:
+          description: The identity of the person whom it is for, unless it is for the room.
           type: string
       type: object
     admin.Log:
@@ -1078,6 +1219,25 @@ components:
         summary:
           $ref: '#/components/schemas/signal.Summary'
           description: With a left event.
+      type: object
+    admin.NewDispatch:
+      description: NewDispatch asks for an agent in one meeting.
+      properties:
+        agent:
+          description: The name and the deployment under which the agent's servers register. Either may be empty.
+          type: string
+        attributes:
+          additionalProperties:
+            type: string
+          type: object
+        deployment:
+          type: string
+        metadata:
+          description: These two are handed to the bot.
+          type: string
+        never_restart:
+          description: A bot that crashes after it has joined is not replaced.
+          type: boolean
       type: object
     admin.Node:
       properties:
@@ -1246,6 +1406,11 @@ components:
           description: Only with ?include=connections, and if the room's worker answers within a second.
           items:
             $ref: '#/components/schemas/signal.Connection'
+          type: array
+        dispatches:
+          description: Oldest first.
+          items:
+            $ref: '#/components/schemas/admin.Dispatch'
           type: array
         epoch:
           format: uint64

@@ -144,12 +144,12 @@ func (g *gateway) attempt(ctx context.Context, shard int, claim *logpb.Claim, m 
 	return nil
 }
 
-// answer takes a session's first message: an outcome, connections, an assignment or invitations, or nil for anything else.
+// answer takes a session's first message: an outcome, connections, an assignment, jobs or invitations, or nil for anything else.
 type answer chan *clusterpb.FromWorker
 
 func (a answer) hear(m *clusterpb.FromWorker) {
 	switch m.GetKind().(type) {
-	case *clusterpb.FromWorker_Outcome, *clusterpb.FromWorker_Connections, *clusterpb.FromWorker_Assignment, *clusterpb.FromWorker_Invited:
+	case *clusterpb.FromWorker_Outcome, *clusterpb.FromWorker_Connections, *clusterpb.FromWorker_Assignment, *clusterpb.FromWorker_AgentAnswer, *clusterpb.FromWorker_Invited:
 		a.put(&clusterpb.FromWorker{Kind: m.GetKind(), Life: m.GetLife()})
 	default:
 		a.put(nil)

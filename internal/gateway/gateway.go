@@ -30,6 +30,7 @@ import (
 	"github.com/lanternwork/lantern/internal/gateway/whip"
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/livekit/access"
+	"github.com/lanternwork/lantern/internal/livekit/dispatch"
 	"github.com/lanternwork/lantern/internal/livekit/egress"
 	"github.com/lanternwork/lantern/internal/livekit/roomservice"
 	"github.com/lanternwork/lantern/internal/livekit/rtc"
@@ -142,8 +143,12 @@ func run(ctx context.Context, cfg Config, open func(context.Context, net.Listene
 	mux.HandleFunc("POST /v1/signal", g.takeBeacon)
 	whip.Register(mux, whip.Config{Verify: g.verify, Opener: g.opener})
 	g.livekit.Register(mux)
+	command := func(ctx context.Context, m *clusterpb.Command) (*clusterpb.FromWorker, error) {
+		return g.command(ctx, m, nil)
+	}
+	mux.Handle("GET /agent", dispatch.New(ctx, dispatch.Config{Keys: g.tokenKeys, Store: g.store, Command: command, Hold: g.hold}))
 	mux.Handle("/v1/", api)
-	services := map[string]twirp.Service{"RoomService": roomservice.Service, "Egress": egress.Service}
+	services := map[string]twirp.Service{"RoomService": roomservice.Service, "AgentDispatchService": roomservice.Dispatches, "Egress": egress.Service}
 	mux.Handle("/twirp/", twirp.Handler(twirp.Config{Keys: g.tokenKeys, API: api, Services: services}))
 	mux.HandleFunc("GET /readyz", g.serveReadiness)
 	mux.Handle("/", web.Handler())

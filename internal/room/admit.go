@@ -40,6 +40,9 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 	if refusal := s.checkServable(admission.GetTransport()); refusal != nil {
 		return nil, refusal
 	}
+	if s.agents.Stray(admission.GetTransport()) { //mutant:stray-bot
+		return nil, refuse(signalpb.Error_CODE_FORBIDDEN, "the token is that of a bot, whose job is over or has gone to another")
+	}
 	if s.recordings.Stray(identity) { //mutant:stray-recorder
 		return nil, refuse(signalpb.Error_CODE_FORBIDDEN, "the identity is that of a recorder, whose recording has stopped or has gone to another")
 	}

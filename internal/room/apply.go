@@ -45,7 +45,7 @@ func NeedsTime(entry *logpb.Entry) bool {
 		return true
 	}
 	switch entry.Detail.(type) {
-	case *logpb.Entry_RefusedSecret, *logpb.Entry_Recovered, *logpb.Entry_Opened, *logpb.Entry_Recording, *logpb.Entry_Invited:
+	case *logpb.Entry_RefusedSecret, *logpb.Entry_Recovered, *logpb.Entry_Opened, *logpb.Entry_Recording, *logpb.Entry_Agents, *logpb.Entry_Invited:
 		return true
 	}
 	return entry.Command != 0 || configures(entry) || entry.Sender != nil
@@ -109,6 +109,8 @@ func (s *State) applyDetail(entry *logpb.Entry) {
 		s.ApplyRecovery(detail.Recovered, entry.TimeUs)
 	case *logpb.Entry_Recording:
 		s.recordings = s.recordings.With(entry)
+	case *logpb.Entry_Agents:
+		s.agents.Apply(detail.Agents, entry.TimeUs)
 	case *logpb.Entry_Moving:
 		s.applyMoving(detail.Moving, entry.TimeUs)
 	case *logpb.Entry_Invited:
@@ -155,6 +157,7 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 	switch kind := event.Kind.(type) {
 	case *signalpb.Event_Joined:
 		s.applyJoin(kind.Joined, entry, inherit)
+		s.agents.ApplyJoin(entry.GetCredentials().GetTransport())
 	case *signalpb.Event_Left:
 		s.applyLeave(kind.Left, entry)
 	case *signalpb.Event_Granted:
@@ -270,6 +273,7 @@ func (s *State) applyLeave(left *signalpb.Leave, entry *logpb.Entry) {
 		}
 		s.ApplyDeparture(m)
 		s.remove(m)
+		s.agents.ApplyLeave(held.GetTransport(), left.Reason)
 	}
 	switch departed := s.RecentlyDeparted(left.Identity); {
 	case left.Reason == signalpb.Leave_REASON_REMOVED && entry.TimeUs != 0:

@@ -193,10 +193,17 @@ func (s *State) Decide(command *clusterpb.Command, afford func([]*logpb.Entry)) 
 	return []*logpb.Entry{last}
 }
 
-func (s *State) entriesOfCommand(command *clusterpb.Command) (entries []*logpb.Entry) {
+func (s *State) entriesOfCommand(command *clusterpb.Command) []*logpb.Entry {
 	if command.Restore != nil {
 		return s.restore(command)
 	}
+	if command.Dispatching != nil {
+		return s.entriesOfDispatching(command)
+	}
+	return s.entriesOfChange(command)
+}
+
+func (s *State) entriesOfChange(command *clusterpb.Command) (entries []*logpb.Entry) {
 	last := s.Command(command)
 	if (command.Metadata != nil || command.RestId != 0) && last.Event.GetRejected() == nil {
 		entries = append(entries, last)

@@ -268,6 +268,9 @@ func (d decision) reconnect(transport *signalpb.Transport) *signalpb.Error {
 	if d.actor == nil {
 		return refuse(signalpb.Error_CODE_INVALID, "only a participant has a transport")
 	}
+	if transport.GetJob() != d.actor.Credentials.GetTransport().GetJob() {
+		return refuse(signalpb.Error_CODE_INVALID, "only a join can name a job")
+	}
 	if err := checkTransport(transport); err != nil {
 		return refuse(signalpb.Error_CODE_INVALID, "%v", err)
 	}

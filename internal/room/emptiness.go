@@ -18,20 +18,20 @@ const (
 	shutTimeout = time.Hour
 )
 
-// Occupied reports whether anybody who is not hidden is in the meeting or waits for it.
-func (s *State) Occupied() bool { return s.Visible() > 0 || s.HasVisibleGuests() }
+// Occupied reports whether anybody who is neither hidden nor a bot is in the meeting or waits for it.
+func (s *State) Occupied() bool { return s.People() > 0 || s.HasVisibleGuests() }
 
 // visited reports whether anybody who is not hidden has come to the meeting.
 func (s *State) visited() bool { return s.visitedUs != 0 || s.Occupied() }
 
 // HeldOpen reports whether somebody keeps the meeting going. A hidden viewer may wait for one that nobody has
-// come to, but never prolongs one that people have left. A recorder does neither.
+// come to, but never prolongs one that people have left. A recorder does neither, nor does a bot.
 func (s *State) HeldOpen() bool {
 	if s.visited() {
 		return s.Occupied()
 	}
-	for identity := range s.byIdentity {
-		if !recording.IsRecorder(identity) {
+	for _, m := range s.members {
+		if !recording.IsRecorder(m.Participant.Identity) && !s.servesJob(m) {
 			return true
 		}
 	}
@@ -57,7 +57,7 @@ func (s *State) isVisit(event *signalpb.Event) bool {
 // trackVisits takes each entry before it is applied.
 func (s *State) trackVisits(entry *logpb.Entry) {
 	knocks := beginsWait(entry.Event) && !entry.GetGuest().GetGrants().GetHidden()
-	if s.Version() >= version.SavedRooms && (knocks || s.isVisit(entry.Event)) {
+	if s.Version() >= version.SavedRooms && (knocks || s.isVisit(entry.Event) && !s.aboutBot(entry)) {
 		s.visitedUs = entry.TimeUs
 	}
 	if counted, ok := entry.Detail.(*logpb.Entry_EmptyS); ok {

@@ -61,6 +61,7 @@ func (s *State) endMeeting(reason signalpb.End_Reason, nowUs int64) {
 	if s.EndedForGood() {
 		s.boundary = boundary{s.position, nowUs}
 		s.ApplyFinalEnd()
+		s.agents.ApplyEnd()                      //mutant:jobs-end
 		if reason == signalpb.End_REASON_EMPTY { // Those who were moved here while it stood empty have missed nothing.
 			s.ApplyRevocation(s.visitedUs)
 		} else {

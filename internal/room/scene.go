@@ -42,15 +42,13 @@ func (s *State) SceneOf(event *signalpb.Event, now time.Duration) *logpb.Scene {
 	default:
 		return nil
 	}
-	scene := &logpb.Scene{Roster: s.RosterHead(), StartedUs: s.boundary.timeUs, Participants: uint32(s.Visible())}
+	scene := s.Scene()
 	scene.Roster.Participants, scene.Roster.Tracks = people, tracks
 	if len(s.metadata) > sceneMetadata {
 		scene.Roster.Metadata = ""
 	}
-	for id, own := range s.tracksOf {
-		if len(own) > 0 && id != people[0].GetId() {
-			scene.Publishers++
-		}
+	if s.Publishes(people[0].GetId()) {
+		scene.Publishers--
 	}
 	switch {
 	case Hidden(people[0]):
@@ -58,6 +56,17 @@ func (s *State) SceneOf(event *signalpb.Event, now time.Duration) *logpb.Scene {
 		scene.Participants++
 	default:
 		scene.Participants--
+	}
+	return scene
+}
+
+// Scene returns the meeting as it is, with none of its participants and tracks.
+func (s *State) Scene() *logpb.Scene {
+	scene := &logpb.Scene{Roster: s.RosterHead(), StartedUs: s.boundary.timeUs, Participants: uint32(s.Visible())}
+	for id := range s.tracksOf {
+		if s.Publishes(id) {
+			scene.Publishers++
+		}
 	}
 	return scene
 }

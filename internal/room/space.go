@@ -60,7 +60,7 @@ func Essential(entry *logpb.Entry) bool { return costOf(entry, nil).Essential }
 func costOf(entry *logpb.Entry, before *logpb.Saved) (cost Cost) {
 	event, saved := entry.Event, entry.GetSaving().GetSaved()
 	text := event.GetMessage() != nil || event.GetAttributes() != nil || event.GetMetadata() != nil ||
-		event.GetRestricted().GetViewers() != nil || event.GetPublished().GetViewers() != nil
+		event.GetRestricted().GetViewers() != nil || event.GetPublished().GetViewers() != nil || addsDispatches(entry)
 	saves := saved != nil && entry.GetOpened() == nil // The store allowed for the opening when it made the log.
 	if text || saves {                                //mutant:saving-costs
 		cost.Bulk = proto.Size(entry)

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/room/agents"
 	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/internal/room/recording"
@@ -47,6 +48,7 @@ type State struct {
 	commands      commandMemory
 	tenures       tenures
 	recordings    recording.List
+	agents        agents.List
 	// These three are as in logpb.State.
 	saved     *logpb.Saved
 	visitedUs int64
@@ -92,6 +94,7 @@ func Restore(from *logpb.State) *State {
 		tracksOf: map[uint32][]uint32{}, viewers: map[uint32]map[uint32]struct{}{},
 	}
 	s.Entrance = joining.Restore(from, s, &s.Meetings)
+	s.agents = agents.Restore(from.Agents, s)
 	for _, c := range from.Commands {
 		s.commands.add(c)
 	}
@@ -127,6 +130,7 @@ func (s *State) Snapshot() *logpb.State {
 		History: s.custody.history, Unvouched: s.custody.unvouched, Breaks: s.custody.breaks, Predecessors: s.predecessors,
 		BudgetUntilUs: s.budgetUntilUs, Tenures: s.tenures, Members: s.Members(), Tracks: s.Tracks(), Recordings: s.recordings,
 	}
+	snapshot.Agents = s.agents.Snapshot()
 	s.Meetings.SaveTo(snapshot)
 	s.Entrance.SaveTo(snapshot)
 	return snapshot

@@ -39,6 +39,7 @@ type deskSession struct {
 	moved    *logpb.Pass
 	outcome  *signalpb.Event
 	assigned *clusterpb.SealedAssignment
+	jobs     *clusterpb.AgentAnswer
 	detached bool
 	// events are without the data of large messages.
 	events   []*signalpb.Event
@@ -126,6 +127,8 @@ func (s *deskSession) handle(m *clusterpb.FromWorker) {
 		s.outcome = m.GetOutcome()
 	case m.GetAssignment() != nil:
 		s.assigned = m.GetAssignment()
+	case m.GetAgentAnswer() != nil:
+		s.jobs = m.GetAgentAnswer()
 	case message.GetAttached() != nil:
 		s.attached = message.GetAttached()
 		s.position = max(s.position, s.attached.GetRoster().GetPosition())
@@ -162,7 +165,9 @@ func (d *desk) open(create bool, first func(epoch uint64) *clusterpb.ToWorker) *
 		d.w.Require(d.w.Now < end, "P1", "no owner of %s answers", d.room)
 		if claim := d.claim(); claim != nil {
 			s := d.send(claim, first(claim.Epoch))
-			answered := func() bool { return s.attached != nil || s.closed != nil || s.outcome != nil || s.assigned != nil }
+			answered := func() bool {
+				return s.attached != nil || s.closed != nil || s.outcome != nil || s.assigned != nil || s.jobs != nil
+			}
 			d.w.Until(func() bool { return answered() || s.detached || !s.link.open() })
 			if answered() {
 				return s

@@ -193,7 +193,8 @@ func (l *links) read(p *peer) error {
 			}
 		case *clusterpb.ToStore_Sync, *clusterpb.ToStore_LastLeaderHeartbeat:
 			queue = &l.greetings
-		case *clusterpb.ToStore_Prepared, *clusterpb.ToStore_Reload, *clusterpb.ToStore_ReadHistory, *clusterpb.ToStore_LoadReport, *clusterpb.ToStore_Vacancy:
+		case *clusterpb.ToStore_Prepared, *clusterpb.ToStore_Reload, *clusterpb.ToStore_ReadHistory, *clusterpb.ToStore_LoadReport, *clusterpb.ToStore_Vacancy,
+			*clusterpb.ToStore_AgentVacancy:
 			allowed = role == credentials.Worker
 		case *clusterpb.ToStore_ReachReport, *clusterpb.ToStore_Yield, *clusterpb.ToStore_RestoreRooms:
 			allowed = role == credentials.Gateway

@@ -49,6 +49,8 @@ const (
 	FreshSSRCs = 6
 	// RecordingOptions lets a recording have a chosen layout, one track, a name and a label.
 	RecordingOptions = 6
+	// Agents adds dispatches and their jobs.
+	Agents = 6
 	// MovingCalls lets a LiveKit client's call move between gateways.
 	MovingCalls = 6
 	// Recipients lets a message have several.

@@ -32,7 +32,9 @@ type CreateRoom struct {
 	Metadata     *string                `protobuf:"bytes,3,opt,name=metadata,proto3,oneof" json:"metadata,omitempty"`
 	Policy       *signalpb.Policy       `protobuf:"bytes,4,opt,name=policy,proto3" json:"policy,omitempty"`
 	// The settings are for one meeting only, and the room is not saved.
-	Temporary     bool `protobuf:"varint,5,opt,name=temporary,proto3" json:"temporary,omitempty"`
+	Temporary bool `protobuf:"varint,5,opt,name=temporary,proto3" json:"temporary,omitempty"`
+	// The meeting's first dispatches, in place of the one for the agent with no name. They are not saved, and a meeting takes them once.
+	Dispatches    []*NewDispatch `protobuf:"bytes,6,rep,name=dispatches,proto3" json:"dispatches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +102,13 @@ func (x *CreateRoom) GetTemporary() bool {
 		return x.Temporary
 	}
 	return false
+}
+
+func (x *CreateRoom) GetDispatches() []*NewDispatch {
+	if x != nil {
+		return x.Dispatches
+	}
+	return nil
 }
 
 type Rooms struct {
@@ -172,7 +181,9 @@ type Room struct {
 	// Those that are not over, and the last few that are.
 	Recordings []*Recording `protobuf:"bytes,22,rep,name=recordings,proto3" json:"recordings,omitempty"`
 	// When the meeting began.
-	Started       *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=started,proto3" json:"started,omitempty"`
+	Started *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=started,proto3" json:"started,omitempty"`
+	// Oldest first.
+	Dispatches    []*Dispatch `protobuf:"bytes,60,rep,name=dispatches,proto3" json:"dispatches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +319,13 @@ func (x *Room) GetRecordings() []*Recording {
 func (x *Room) GetStarted() *timestamppb.Timestamp {
 	if x != nil {
 		return x.Started
+	}
+	return nil
+}
+
+func (x *Room) GetDispatches() []*Dispatch {
+	if x != nil {
+		return x.Dispatches
 	}
 	return nil
 }
@@ -1751,18 +1769,21 @@ var File_adminpb_admin_proto protoreflect.FileDescriptor
 
 const file_adminpb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13adminpb/admin.proto\x12\rlantern.admin\x1a\x17adminpb/recording.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xd8\x01\n" +
+	"\x13adminpb/admin.proto\x12\rlantern.admin\x1a\x13adminpb/agent.proto\x1a\x17adminpb/recording.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\x94\x02\n" +
 	"\n" +
 	"CreateRoom\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\rexpected_size\x18\x02 \x01(\rH\x00R\fexpectedSize\x88\x01\x01\x12\x1f\n" +
 	"\bmetadata\x18\x03 \x01(\tH\x01R\bmetadata\x88\x01\x01\x12.\n" +
 	"\x06policy\x18\x04 \x01(\v2\x16.lantern.signal.PolicyR\x06policy\x12\x1c\n" +
-	"\ttemporary\x18\x05 \x01(\bR\ttemporaryB\x10\n" +
+	"\ttemporary\x18\x05 \x01(\bR\ttemporary\x12:\n" +
+	"\n" +
+	"dispatches\x18\x06 \x03(\v2\x1a.lantern.admin.NewDispatchR\n" +
+	"dispatchesB\x10\n" +
 	"\x0e_expected_sizeB\v\n" +
 	"\t_metadata\"2\n" +
 	"\x05Rooms\x12)\n" +
-	"\x05rooms\x18\x01 \x03(\v2\x13.lantern.admin.RoomR\x05rooms\"\xed\x04\n" +
+	"\x05rooms\x18\x01 \x03(\v2\x13.lantern.admin.RoomR\x05rooms\"\xa6\x05\n" +
 	"\x04Room\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1781,7 +1802,10 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\n" +
 	"recordings\x18\x16 \x03(\v2\x18.lantern.admin.RecordingR\n" +
 	"recordings\x124\n" +
-	"\astarted\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\astartedB\x0e\n" +
+	"\astarted\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\astarted\x127\n" +
+	"\n" +
+	"dispatches\x18< \x03(\v2\x17.lantern.admin.DispatchR\n" +
+	"dispatchesB\x0e\n" +
 	"\f_quarantinedB\a\n" +
 	"\x05_idle\"\xc6\x01\n" +
 	"\tSavedRoom\x12\x12\n" +
@@ -1936,57 +1960,61 @@ var file_adminpb_admin_proto_goTypes = []any{
 	(*Stays)(nil),                 // 20: lantern.admin.Stays
 	nil,                           // 21: lantern.admin.Status.WorkersEntry
 	(*signalpb.Policy)(nil),       // 22: lantern.signal.Policy
-	(*signalpb.Roster)(nil),       // 23: lantern.signal.Roster
-	(*signalpb.Participant)(nil),  // 24: lantern.signal.Participant
-	(*signalpb.Guest)(nil),        // 25: lantern.signal.Guest
-	(*signalpb.Connection)(nil),   // 26: lantern.signal.Connection
-	(*Recording)(nil),             // 27: lantern.admin.Recording
-	(*timestamppb.Timestamp)(nil), // 28: google.protobuf.Timestamp
-	(*signalpb.Track)(nil),        // 29: lantern.signal.Track
-	(*signalpb.Summary)(nil),      // 30: lantern.signal.Summary
-	(*signalpb.Event)(nil),        // 31: lantern.signal.Event
+	(*NewDispatch)(nil),           // 23: lantern.admin.NewDispatch
+	(*signalpb.Roster)(nil),       // 24: lantern.signal.Roster
+	(*signalpb.Participant)(nil),  // 25: lantern.signal.Participant
+	(*signalpb.Guest)(nil),        // 26: lantern.signal.Guest
+	(*signalpb.Connection)(nil),   // 27: lantern.signal.Connection
+	(*Recording)(nil),             // 28: lantern.admin.Recording
+	(*timestamppb.Timestamp)(nil), // 29: google.protobuf.Timestamp
+	(*Dispatch)(nil),              // 30: lantern.admin.Dispatch
+	(*signalpb.Track)(nil),        // 31: lantern.signal.Track
+	(*signalpb.Summary)(nil),      // 32: lantern.signal.Summary
+	(*signalpb.Event)(nil),        // 33: lantern.signal.Event
 }
 var file_adminpb_admin_proto_depIdxs = []int32{
 	22, // 0: lantern.admin.CreateRoom.policy:type_name -> lantern.signal.Policy
-	2,  // 1: lantern.admin.Rooms.rooms:type_name -> lantern.admin.Room
-	23, // 2: lantern.admin.Room.roster:type_name -> lantern.signal.Roster
-	24, // 3: lantern.admin.Room.hidden:type_name -> lantern.signal.Participant
-	25, // 4: lantern.admin.Room.guests:type_name -> lantern.signal.Guest
-	26, // 5: lantern.admin.Room.connections:type_name -> lantern.signal.Connection
-	3,  // 6: lantern.admin.Room.saved:type_name -> lantern.admin.SavedRoom
-	27, // 7: lantern.admin.Room.recordings:type_name -> lantern.admin.Recording
-	28, // 8: lantern.admin.Room.started:type_name -> google.protobuf.Timestamp
-	22, // 9: lantern.admin.SavedRoom.policy:type_name -> lantern.signal.Policy
-	28, // 10: lantern.admin.SavedRoom.expires:type_name -> google.protobuf.Timestamp
-	3,  // 11: lantern.admin.SavedRooms.rooms:type_name -> lantern.admin.SavedRoom
-	24, // 12: lantern.admin.Person.participant:type_name -> lantern.signal.Participant
-	29, // 13: lantern.admin.Person.tracks:type_name -> lantern.signal.Track
-	26, // 14: lantern.admin.Person.connection:type_name -> lantern.signal.Connection
-	30, // 15: lantern.admin.Person.summary:type_name -> lantern.signal.Summary
-	7,  // 16: lantern.admin.Log.entries:type_name -> lantern.admin.LogEntry
-	31, // 17: lantern.admin.LogEntry.event:type_name -> lantern.signal.Event
-	8,  // 18: lantern.admin.LogEntry.claim:type_name -> lantern.admin.Claim
-	30, // 19: lantern.admin.LogEntry.summary:type_name -> lantern.signal.Summary
-	28, // 20: lantern.admin.Claim.time:type_name -> google.protobuf.Timestamp
-	11, // 21: lantern.admin.Workers.workers:type_name -> lantern.admin.Worker
-	14, // 22: lantern.admin.Status.shards:type_name -> lantern.admin.Shard
-	21, // 23: lantern.admin.Status.workers:type_name -> lantern.admin.Status.WorkersEntry
-	13, // 24: lantern.admin.Status.upgrade:type_name -> lantern.admin.Upgrade
-	15, // 25: lantern.admin.Shard.nodes:type_name -> lantern.admin.Node
-	18, // 26: lantern.admin.Webhook.events:type_name -> lantern.admin.Notice
-	31, // 27: lantern.admin.Notice.event:type_name -> lantern.signal.Event
-	28, // 28: lantern.admin.Notice.time:type_name -> google.protobuf.Timestamp
-	27, // 29: lantern.admin.Notice.recording:type_name -> lantern.admin.Recording
-	24, // 30: lantern.admin.Notice.sender:type_name -> lantern.signal.Participant
-	30, // 31: lantern.admin.Notice.summary:type_name -> lantern.signal.Summary
-	20, // 32: lantern.admin.Notice.stays:type_name -> lantern.admin.Stays
-	19, // 33: lantern.admin.Notice.piece:type_name -> lantern.admin.Piece
-	30, // 34: lantern.admin.Stays.summaries:type_name -> lantern.signal.Summary
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	23, // 1: lantern.admin.CreateRoom.dispatches:type_name -> lantern.admin.NewDispatch
+	2,  // 2: lantern.admin.Rooms.rooms:type_name -> lantern.admin.Room
+	24, // 3: lantern.admin.Room.roster:type_name -> lantern.signal.Roster
+	25, // 4: lantern.admin.Room.hidden:type_name -> lantern.signal.Participant
+	26, // 5: lantern.admin.Room.guests:type_name -> lantern.signal.Guest
+	27, // 6: lantern.admin.Room.connections:type_name -> lantern.signal.Connection
+	3,  // 7: lantern.admin.Room.saved:type_name -> lantern.admin.SavedRoom
+	28, // 8: lantern.admin.Room.recordings:type_name -> lantern.admin.Recording
+	29, // 9: lantern.admin.Room.started:type_name -> google.protobuf.Timestamp
+	30, // 10: lantern.admin.Room.dispatches:type_name -> lantern.admin.Dispatch
+	22, // 11: lantern.admin.SavedRoom.policy:type_name -> lantern.signal.Policy
+	29, // 12: lantern.admin.SavedRoom.expires:type_name -> google.protobuf.Timestamp
+	3,  // 13: lantern.admin.SavedRooms.rooms:type_name -> lantern.admin.SavedRoom
+	25, // 14: lantern.admin.Person.participant:type_name -> lantern.signal.Participant
+	31, // 15: lantern.admin.Person.tracks:type_name -> lantern.signal.Track
+	27, // 16: lantern.admin.Person.connection:type_name -> lantern.signal.Connection
+	32, // 17: lantern.admin.Person.summary:type_name -> lantern.signal.Summary
+	7,  // 18: lantern.admin.Log.entries:type_name -> lantern.admin.LogEntry
+	33, // 19: lantern.admin.LogEntry.event:type_name -> lantern.signal.Event
+	8,  // 20: lantern.admin.LogEntry.claim:type_name -> lantern.admin.Claim
+	32, // 21: lantern.admin.LogEntry.summary:type_name -> lantern.signal.Summary
+	29, // 22: lantern.admin.Claim.time:type_name -> google.protobuf.Timestamp
+	11, // 23: lantern.admin.Workers.workers:type_name -> lantern.admin.Worker
+	14, // 24: lantern.admin.Status.shards:type_name -> lantern.admin.Shard
+	21, // 25: lantern.admin.Status.workers:type_name -> lantern.admin.Status.WorkersEntry
+	13, // 26: lantern.admin.Status.upgrade:type_name -> lantern.admin.Upgrade
+	15, // 27: lantern.admin.Shard.nodes:type_name -> lantern.admin.Node
+	18, // 28: lantern.admin.Webhook.events:type_name -> lantern.admin.Notice
+	33, // 29: lantern.admin.Notice.event:type_name -> lantern.signal.Event
+	29, // 30: lantern.admin.Notice.time:type_name -> google.protobuf.Timestamp
+	28, // 31: lantern.admin.Notice.recording:type_name -> lantern.admin.Recording
+	25, // 32: lantern.admin.Notice.sender:type_name -> lantern.signal.Participant
+	32, // 33: lantern.admin.Notice.summary:type_name -> lantern.signal.Summary
+	20, // 34: lantern.admin.Notice.stays:type_name -> lantern.admin.Stays
+	19, // 35: lantern.admin.Notice.piece:type_name -> lantern.admin.Piece
+	32, // 36: lantern.admin.Stays.summaries:type_name -> lantern.signal.Summary
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_adminpb_admin_proto_init() }
@@ -1994,6 +2022,7 @@ func file_adminpb_admin_proto_init() {
 	if File_adminpb_admin_proto != nil {
 		return
 	}
+	file_adminpb_agent_proto_init()
 	file_adminpb_recording_proto_init()
 	file_adminpb_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_adminpb_admin_proto_msgTypes[2].OneofWrappers = []any{}

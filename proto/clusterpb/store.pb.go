@@ -252,6 +252,7 @@ type ToStore struct {
 	//	*ToStore_ReadHistory
 	//	*ToStore_LoadReport
 	//	*ToStore_Vacancy
+	//	*ToStore_AgentVacancy
 	//	*ToStore_Remains
 	//	*ToStore_Locate
 	//	*ToStore_Read
@@ -489,6 +490,15 @@ func (x *ToStore) GetVacancy() string {
 	return ""
 }
 
+func (x *ToStore) GetAgentVacancy() *AgentVacancy {
+	if x != nil {
+		if x, ok := x.Kind.(*ToStore_AgentVacancy); ok {
+			return x.AgentVacancy
+		}
+	}
+	return nil
+}
+
 func (x *ToStore) GetRemains() *Remains {
 	if x != nil {
 		if x, ok := x.Kind.(*ToStore_Remains); ok {
@@ -657,6 +667,11 @@ type ToStore_Vacancy struct {
 	Vacancy string `protobuf:"bytes,160,opt,name=vacancy,proto3,oneof"`
 }
 
+type ToStore_AgentVacancy struct {
+	// The same for a job that needs a bot.
+	AgentVacancy *AgentVacancy `protobuf:"bytes,161,opt,name=agent_vacancy,json=agentVacancy,proto3,oneof"`
+}
+
 type ToStore_Remains struct {
 	Remains *Remains `protobuf:"bytes,200,opt,name=remains,proto3,oneof"`
 }
@@ -732,6 +747,8 @@ func (*ToStore_ReadHistory) isToStore_Kind() {}
 func (*ToStore_LoadReport) isToStore_Kind() {}
 
 func (*ToStore_Vacancy) isToStore_Kind() {}
+
+func (*ToStore_AgentVacancy) isToStore_Kind() {}
 
 func (*ToStore_Remains) isToStore_Kind() {}
 
@@ -1226,9 +1243,11 @@ type Standing struct {
 	// For workers. Unset while the shard has space for everything.
 	Shortage *Shortage `protobuf:"bytes,120,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	// For gateways. Unset means that the gateway is a witness of every worker.
-	Duty          *WitnessDuty `protobuf:"bytes,150,opt,name=duty,proto3" json:"duty,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Duty *WitnessDuty `protobuf:"bytes,150,opt,name=duty,proto3" json:"duty,omitempty"`
+	// For workers: a server of the agent with no name is looking for rooms whose names have one of these prefixes. From version 6.
+	AutomaticAgents []string `protobuf:"bytes,160,rep,name=automatic_agents,json=automaticAgents,proto3" json:"automatic_agents,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Standing) Reset() {
@@ -1320,6 +1339,13 @@ func (x *Standing) GetShortage() *Shortage {
 func (x *Standing) GetDuty() *WitnessDuty {
 	if x != nil {
 		return x.Duty
+	}
+	return nil
+}
+
+func (x *Standing) GetAutomaticAgents() []string {
+	if x != nil {
+		return x.AutomaticAgents
 	}
 	return nil
 }
@@ -3778,6 +3804,8 @@ type Inspect struct {
 	SavedFrom *uint32 `protobuf:"varint,120,opt,name=saved_from,json=savedFrom,proto3,oneof" json:"saved_from,omitempty"`
 	// Asks for nothing but some of the rooms that have a vacancy.
 	Vacancies bool `protobuf:"varint,160,opt,name=vacancies,proto3" json:"vacancies,omitempty"`
+	// With vacancies: asks for those of these agents, and not of recorders.
+	AgentSearches []*AgentVacancy `protobuf:"bytes,161,rep,name=agent_searches,json=agentSearches,proto3" json:"agent_searches,omitempty"`
 	// Adds to with_rooms the logs in which no meeting is running. From version 6.
 	WithEnded     bool `protobuf:"varint,700,opt,name=with_ended,json=withEnded,proto3" json:"with_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3833,6 +3861,13 @@ func (x *Inspect) GetVacancies() bool {
 		return x.Vacancies
 	}
 	return false
+}
+
+func (x *Inspect) GetAgentSearches() []*AgentVacancy {
+	if x != nil {
+		return x.AgentSearches
+	}
+	return nil
 }
 
 func (x *Inspect) GetWithEnded() bool {
@@ -4592,8 +4627,9 @@ type Shard struct {
 	// Where the list of saved rooms goes on, or 0 at its end.
 	SavedNext uint32 `protobuf:"varint,121,opt,name=saved_next,json=savedNext,proto3" json:"saved_next,omitempty"`
 	// Names the workers and gateways that the leader serves and hears. Only an Inspect has it.
-	Linked    []string `protobuf:"bytes,170,rep,name=linked,proto3" json:"linked,omitempty"`
-	Vacancies []string `protobuf:"bytes,160,rep,name=vacancies,proto3" json:"vacancies,omitempty"`
+	Linked         []string        `protobuf:"bytes,170,rep,name=linked,proto3" json:"linked,omitempty"`
+	Vacancies      []string        `protobuf:"bytes,160,rep,name=vacancies,proto3" json:"vacancies,omitempty"`
+	AgentVacancies []*AgentVacancy `protobuf:"bytes,161,rep,name=agent_vacancies,json=agentVacancies,proto3" json:"agent_vacancies,omitempty"`
 	// The ids of its cordons. Only an Inspect has them.
 	Cordons []uint64 `protobuf:"fixed64,180,rep,packed,name=cordons,proto3" json:"cordons,omitempty"`
 	// Names the workers and gateways that are not ready for the list's pending shards.
@@ -4733,6 +4769,13 @@ func (x *Shard) GetLinked() []string {
 func (x *Shard) GetVacancies() []string {
 	if x != nil {
 		return x.Vacancies
+	}
+	return nil
+}
+
+func (x *Shard) GetAgentVacancies() []*AgentVacancy {
+	if x != nil {
+		return x.AgentVacancies
 	}
 	return nil
 }
@@ -5012,7 +5055,7 @@ var File_clusterpb_store_proto protoreflect.FileDescriptor
 
 const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\xef\r\n" +
+	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x15clusterpb/agent.proto\x1a\x18clusterpb/liveness.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\xb6\x0e\n" +
 	"\aToStore\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x17\n" +
 	"\atime_us\x18\x11 \x01(\x03R\x06timeUs\x12\x10\n" +
@@ -5036,7 +5079,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\fread_history\x18\x13 \x01(\v2\x1c.lantern.cluster.ReadHistoryH\x00R\vreadHistory\x12>\n" +
 	"\vload_report\x18\x1e \x01(\v2\x1b.lantern.cluster.LoadReportH\x00R\n" +
 	"loadReport\x12\x1b\n" +
-	"\avacancy\x18\xa0\x01 \x01(\tH\x00R\avacancy\x125\n" +
+	"\avacancy\x18\xa0\x01 \x01(\tH\x00R\avacancy\x12E\n" +
+	"\ragent_vacancy\x18\xa1\x01 \x01(\v2\x1d.lantern.cluster.AgentVacancyH\x00R\fagentVacancy\x125\n" +
 	"\aremains\x18\xc8\x01 \x01(\v2\x18.lantern.cluster.RemainsH\x00R\aremains\x121\n" +
 	"\x06locate\x18\t \x01(\v2\x17.lantern.cluster.LocateH\x00R\x06locate\x12+\n" +
 	"\x04read\x18\n" +
@@ -5084,7 +5128,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x06recall\x18\xc8\x01 \x01(\v2\x18.lantern.cluster.HoldingH\x00R\x06recall\x12.\n" +
 	"\x04node\x18\v \x01(\v2\x1a.lantern.cluster.NodeStateR\x04node\x12'\n" +
 	"\x0frefuses_process\x18\f \x01(\bR\x0erefusesProcessB\x06\n" +
-	"\x04kindJ\x04\b\x0e\x10\x0f\"\xb3\x02\n" +
+	"\x04kindJ\x04\b\x0e\x10\x0f\"\xdf\x02\n" +
 	"\bStanding\x12\x18\n" +
 	"\adrained\x18\x01 \x01(\bR\adrained\x12\x1a\n" +
 	"\bunlinked\x18\x02 \x01(\bR\bunlinked\x12\x1f\n" +
@@ -5096,7 +5140,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\acrowded\x18Q \x01(\bR\acrowded\x12\x19\n" +
 	"\ahistory\x18\x8c\x01 \x01(\x04R\ahistory\x125\n" +
 	"\bshortage\x18x \x01(\v2\x19.lantern.cluster.ShortageR\bshortage\x121\n" +
-	"\x04duty\x18\x96\x01 \x01(\v2\x1c.lantern.cluster.WitnessDutyR\x04duty\"]\n" +
+	"\x04duty\x18\x96\x01 \x01(\v2\x1c.lantern.cluster.WitnessDutyR\x04duty\x12*\n" +
+	"\x10automatic_agents\x18\xa0\x01 \x03(\tR\x0fautomaticAgents\"]\n" +
 	"\bShortage\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x16\n" +
 	"\x06severe\x18\x02 \x01(\bR\x06severe\x12\x1d\n" +
@@ -5299,13 +5344,14 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12#\n" +
 	"\rwith_snapshot\x18\x03 \x01(\bR\fwithSnapshot\x12'\n" +
-	"\x0fwithout_history\x18\x04 \x01(\bR\x0ewithoutHistory\"\x9a\x01\n" +
+	"\x0fwithout_history\x18\x04 \x01(\bR\x0ewithoutHistory\"\xe1\x01\n" +
 	"\aInspect\x12\x1d\n" +
 	"\n" +
 	"with_rooms\x18\x01 \x01(\bR\twithRooms\x12\"\n" +
 	"\n" +
 	"saved_from\x18x \x01(\rH\x00R\tsavedFrom\x88\x01\x01\x12\x1d\n" +
-	"\tvacancies\x18\xa0\x01 \x01(\bR\tvacancies\x12\x1e\n" +
+	"\tvacancies\x18\xa0\x01 \x01(\bR\tvacancies\x12E\n" +
+	"\x0eagent_searches\x18\xa1\x01 \x03(\v2\x1d.lantern.cluster.AgentVacancyR\ragentSearches\x12\x1e\n" +
 	"\n" +
 	"with_ended\x18\xbc\x05 \x01(\bR\twithEndedB\r\n" +
 	"\v_saved_from\"\x96\x02\n" +
@@ -5375,7 +5421,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\rR\x04size\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xa9\x04\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xf2\x04\n" +
 	"\x05Shard\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
@@ -5392,7 +5438,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
 	"saved_next\x18y \x01(\rR\tsavedNext\x12\x17\n" +
 	"\x06linked\x18\xaa\x01 \x03(\tR\x06linked\x12\x1d\n" +
-	"\tvacancies\x18\xa0\x01 \x03(\tR\tvacancies\x12\x19\n" +
+	"\tvacancies\x18\xa0\x01 \x03(\tR\tvacancies\x12G\n" +
+	"\x0fagent_vacancies\x18\xa1\x01 \x03(\v2\x1d.lantern.cluster.AgentVacancyR\x0eagentVacancies\x12\x19\n" +
 	"\acordons\x18\xb4\x01 \x03(\x06R\acordons\x12\x19\n" +
 	"\aunready\x18\xc8\x01 \x03(\tR\aunready\"\xd1\x02\n" +
 	"\fWorkerStatus\x12,\n" +
@@ -5494,18 +5541,19 @@ var file_clusterpb_store_proto_goTypes = []any{
 	(*SuspicionReport)(nil),   // 55: lantern.cluster.SuspicionReport
 	(*Silence)(nil),           // 56: lantern.cluster.Silence
 	(*LoadReport)(nil),        // 57: lantern.cluster.LoadReport
-	(*Watch)(nil),             // 58: lantern.cluster.Watch
-	(*Ping)(nil),              // 59: lantern.cluster.Ping
-	(*Full)(nil),              // 60: lantern.cluster.Full
-	(*logpb.ShardList)(nil),   // 61: lantern.log.ShardList
-	(*WitnessDuty)(nil),       // 62: lantern.cluster.WitnessDuty
-	(*logpb.Worker)(nil),      // 63: lantern.log.Worker
-	(*logpb.Log)(nil),         // 64: lantern.log.Log
-	(*logpb.Saved)(nil),       // 65: lantern.log.Saved
-	(*logpb.Saving)(nil),      // 66: lantern.log.Saving
-	(*logpb.Record)(nil),      // 67: lantern.log.Record
-	(*logpb.Claim)(nil),       // 68: lantern.log.Claim
-	(*logpb.Timeline)(nil),    // 69: lantern.log.Timeline
+	(*AgentVacancy)(nil),      // 58: lantern.cluster.AgentVacancy
+	(*Watch)(nil),             // 59: lantern.cluster.Watch
+	(*Ping)(nil),              // 60: lantern.cluster.Ping
+	(*Full)(nil),              // 61: lantern.cluster.Full
+	(*logpb.ShardList)(nil),   // 62: lantern.log.ShardList
+	(*WitnessDuty)(nil),       // 63: lantern.cluster.WitnessDuty
+	(*logpb.Worker)(nil),      // 64: lantern.log.Worker
+	(*logpb.Log)(nil),         // 65: lantern.log.Log
+	(*logpb.Saved)(nil),       // 66: lantern.log.Saved
+	(*logpb.Saving)(nil),      // 67: lantern.log.Saving
+	(*logpb.Record)(nil),      // 68: lantern.log.Record
+	(*logpb.Claim)(nil),       // 69: lantern.log.Claim
+	(*logpb.Timeline)(nil),    // 70: lantern.log.Timeline
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
 	4,  // 0: lantern.cluster.ToStore.attempt:type_name -> lantern.cluster.Attempt
@@ -5524,85 +5572,88 @@ var file_clusterpb_store_proto_depIdxs = []int32{
 	23, // 13: lantern.cluster.ToStore.reload:type_name -> lantern.cluster.Reload
 	24, // 14: lantern.cluster.ToStore.read_history:type_name -> lantern.cluster.ReadHistory
 	57, // 15: lantern.cluster.ToStore.load_report:type_name -> lantern.cluster.LoadReport
-	17, // 16: lantern.cluster.ToStore.remains:type_name -> lantern.cluster.Remains
-	35, // 17: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
-	36, // 18: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
-	37, // 19: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
-	39, // 20: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
-	40, // 21: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
-	41, // 22: lantern.cluster.ToStore.finish_upgrade:type_name -> lantern.cluster.FinishUpgrade
-	42, // 23: lantern.cluster.ToStore.seal_shard:type_name -> lantern.cluster.SealShard
-	43, // 24: lantern.cluster.ToStore.start_list:type_name -> lantern.cluster.StartList
-	45, // 25: lantern.cluster.ToStore.yield:type_name -> lantern.cluster.Yield
-	38, // 26: lantern.cluster.ToStore.restore_rooms:type_name -> lantern.cluster.RestoreRooms
-	11, // 27: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	18, // 28: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
-	27, // 29: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
-	29, // 30: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
-	33, // 31: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
-	46, // 32: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
-	16, // 33: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
-	48, // 34: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
-	19, // 35: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
-	25, // 36: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
-	58, // 37: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
-	59, // 38: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
-	60, // 39: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
-	6,  // 40: lantern.cluster.FromStore.standing:type_name -> lantern.cluster.Standing
-	21, // 41: lantern.cluster.FromStore.standbys:type_name -> lantern.cluster.Standbys
-	61, // 42: lantern.cluster.FromStore.shard_list:type_name -> lantern.log.ShardList
-	15, // 43: lantern.cluster.FromStore.recall:type_name -> lantern.cluster.Holding
-	8,  // 44: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
-	7,  // 45: lantern.cluster.Standing.shortage:type_name -> lantern.cluster.Shortage
-	62, // 46: lantern.cluster.Standing.duty:type_name -> lantern.cluster.WitnessDuty
-	9,  // 47: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
-	63, // 48: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
-	63, // 49: lantern.cluster.Ticket.owner:type_name -> lantern.log.Worker
-	11, // 50: lantern.cluster.Ticket.commit:type_name -> lantern.cluster.LeaderHeartbeat
-	15, // 51: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
-	14, // 52: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
-	26, // 53: lantern.cluster.Sync.prepared:type_name -> lantern.cluster.Prepared
-	64, // 54: lantern.cluster.Remains.log:type_name -> lantern.log.Log
-	65, // 55: lantern.cluster.Remains.saved:type_name -> lantern.log.Saved
-	64, // 56: lantern.cluster.Assign.log:type_name -> lantern.log.Log
-	20, // 57: lantern.cluster.Assign.kept:type_name -> lantern.cluster.Kept
-	66, // 58: lantern.cluster.Assign.saving:type_name -> lantern.log.Saving
-	64, // 59: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
-	20, // 60: lantern.cluster.Prepare.kept:type_name -> lantern.cluster.Kept
-	22, // 61: lantern.cluster.Standbys.rooms:type_name -> lantern.cluster.Standby
-	63, // 62: lantern.cluster.Standby.owner:type_name -> lantern.log.Worker
-	63, // 63: lantern.cluster.Standby.standby:type_name -> lantern.log.Worker
-	67, // 64: lantern.cluster.History.records:type_name -> lantern.log.Record
-	68, // 65: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
-	66, // 66: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
-	30, // 67: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
-	0,  // 68: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
-	69, // 69: lantern.cluster.Release.timeline:type_name -> lantern.log.Timeline
-	63, // 70: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
-	34, // 71: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
-	47, // 72: lantern.cluster.RestoreRooms.rooms:type_name -> lantern.cluster.SavedRoom
-	61, // 73: lantern.cluster.StartList.list:type_name -> lantern.log.ShardList
-	2,  // 74: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	68, // 75: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	64, // 76: lantern.cluster.Reply.log:type_name -> lantern.log.Log
-	49, // 77: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
-	47, // 78: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
-	44, // 79: lantern.cluster.Reply.clearance:type_name -> lantern.cluster.Clearance
-	1,  // 80: lantern.cluster.Reply.restored:type_name -> lantern.cluster.RestoreRooms.Outcome
-	65, // 81: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
-	50, // 82: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
-	51, // 83: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	52, // 84: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
-	61, // 85: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
-	47, // 86: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
-	10, // 87: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	53, // 88: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	68, // 89: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	90, // [90:90] is the sub-list for method output_type
-	90, // [90:90] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	58, // 16: lantern.cluster.ToStore.agent_vacancy:type_name -> lantern.cluster.AgentVacancy
+	17, // 17: lantern.cluster.ToStore.remains:type_name -> lantern.cluster.Remains
+	35, // 18: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
+	36, // 19: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
+	37, // 20: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
+	39, // 21: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
+	40, // 22: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
+	41, // 23: lantern.cluster.ToStore.finish_upgrade:type_name -> lantern.cluster.FinishUpgrade
+	42, // 24: lantern.cluster.ToStore.seal_shard:type_name -> lantern.cluster.SealShard
+	43, // 25: lantern.cluster.ToStore.start_list:type_name -> lantern.cluster.StartList
+	45, // 26: lantern.cluster.ToStore.yield:type_name -> lantern.cluster.Yield
+	38, // 27: lantern.cluster.ToStore.restore_rooms:type_name -> lantern.cluster.RestoreRooms
+	11, // 28: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	18, // 29: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
+	27, // 30: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
+	29, // 31: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
+	33, // 32: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
+	46, // 33: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
+	16, // 34: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
+	48, // 35: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
+	19, // 36: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
+	25, // 37: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
+	59, // 38: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
+	60, // 39: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
+	61, // 40: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
+	6,  // 41: lantern.cluster.FromStore.standing:type_name -> lantern.cluster.Standing
+	21, // 42: lantern.cluster.FromStore.standbys:type_name -> lantern.cluster.Standbys
+	62, // 43: lantern.cluster.FromStore.shard_list:type_name -> lantern.log.ShardList
+	15, // 44: lantern.cluster.FromStore.recall:type_name -> lantern.cluster.Holding
+	8,  // 45: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
+	7,  // 46: lantern.cluster.Standing.shortage:type_name -> lantern.cluster.Shortage
+	63, // 47: lantern.cluster.Standing.duty:type_name -> lantern.cluster.WitnessDuty
+	9,  // 48: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
+	64, // 49: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
+	64, // 50: lantern.cluster.Ticket.owner:type_name -> lantern.log.Worker
+	11, // 51: lantern.cluster.Ticket.commit:type_name -> lantern.cluster.LeaderHeartbeat
+	15, // 52: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
+	14, // 53: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
+	26, // 54: lantern.cluster.Sync.prepared:type_name -> lantern.cluster.Prepared
+	65, // 55: lantern.cluster.Remains.log:type_name -> lantern.log.Log
+	66, // 56: lantern.cluster.Remains.saved:type_name -> lantern.log.Saved
+	65, // 57: lantern.cluster.Assign.log:type_name -> lantern.log.Log
+	20, // 58: lantern.cluster.Assign.kept:type_name -> lantern.cluster.Kept
+	67, // 59: lantern.cluster.Assign.saving:type_name -> lantern.log.Saving
+	65, // 60: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
+	20, // 61: lantern.cluster.Prepare.kept:type_name -> lantern.cluster.Kept
+	22, // 62: lantern.cluster.Standbys.rooms:type_name -> lantern.cluster.Standby
+	64, // 63: lantern.cluster.Standby.owner:type_name -> lantern.log.Worker
+	64, // 64: lantern.cluster.Standby.standby:type_name -> lantern.log.Worker
+	68, // 65: lantern.cluster.History.records:type_name -> lantern.log.Record
+	69, // 66: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
+	67, // 67: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
+	30, // 68: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
+	0,  // 69: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
+	70, // 70: lantern.cluster.Release.timeline:type_name -> lantern.log.Timeline
+	64, // 71: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
+	34, // 72: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
+	58, // 73: lantern.cluster.Inspect.agent_searches:type_name -> lantern.cluster.AgentVacancy
+	47, // 74: lantern.cluster.RestoreRooms.rooms:type_name -> lantern.cluster.SavedRoom
+	62, // 75: lantern.cluster.StartList.list:type_name -> lantern.log.ShardList
+	2,  // 76: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
+	69, // 77: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	65, // 78: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	49, // 79: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
+	47, // 80: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
+	44, // 81: lantern.cluster.Reply.clearance:type_name -> lantern.cluster.Clearance
+	1,  // 82: lantern.cluster.Reply.restored:type_name -> lantern.cluster.RestoreRooms.Outcome
+	66, // 83: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
+	50, // 84: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
+	51, // 85: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
+	52, // 86: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	62, // 87: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
+	47, // 88: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
+	58, // 89: lantern.cluster.Shard.agent_vacancies:type_name -> lantern.cluster.AgentVacancy
+	10, // 90: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	53, // 91: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	69, // 92: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	93, // [93:93] is the sub-list for method output_type
+	93, // [93:93] is the sub-list for method input_type
+	93, // [93:93] is the sub-list for extension type_name
+	93, // [93:93] is the sub-list for extension extendee
+	0,  // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -5610,6 +5661,7 @@ func file_clusterpb_store_proto_init() {
 	if File_clusterpb_store_proto != nil {
 		return
 	}
+	file_clusterpb_agent_proto_init()
 	file_clusterpb_liveness_proto_init()
 	file_clusterpb_store_proto_msgTypes[0].OneofWrappers = []any{
 		(*ToStore_Hello)(nil),
@@ -5627,6 +5679,7 @@ func file_clusterpb_store_proto_init() {
 		(*ToStore_ReadHistory)(nil),
 		(*ToStore_LoadReport)(nil),
 		(*ToStore_Vacancy)(nil),
+		(*ToStore_AgentVacancy)(nil),
 		(*ToStore_Remains)(nil),
 		(*ToStore_Locate)(nil),
 		(*ToStore_Read)(nil),

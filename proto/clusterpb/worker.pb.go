@@ -307,6 +307,7 @@ type FromWorker struct {
 	//	*FromWorker_Outcome
 	//	*FromWorker_Connections
 	//	*FromWorker_Assignment
+	//	*FromWorker_AgentAnswer
 	//	*FromWorker_Invited
 	//	*FromWorker_Welcomes
 	//	*FromWorker_Roster
@@ -426,6 +427,15 @@ func (x *FromWorker) GetAssignment() *SealedAssignment {
 	if x != nil {
 		if x, ok := x.Kind.(*FromWorker_Assignment); ok {
 			return x.Assignment
+		}
+	}
+	return nil
+}
+
+func (x *FromWorker) GetAgentAnswer() *AgentAnswer {
+	if x != nil {
+		if x, ok := x.Kind.(*FromWorker_AgentAnswer); ok {
+			return x.AgentAnswer
 		}
 	}
 	return nil
@@ -552,6 +562,10 @@ type FromWorker_Assignment struct {
 	Assignment *SealedAssignment `protobuf:"bytes,160,opt,name=assignment,proto3,oneof"`
 }
 
+type FromWorker_AgentAnswer struct {
+	AgentAnswer *AgentAnswer `protobuf:"bytes,161,opt,name=agent_answer,json=agentAnswer,proto3,oneof"`
+}
+
 type FromWorker_Invited struct {
 	// Answers a Command with invite or invited.
 	Invited *Invited `protobuf:"bytes,700,opt,name=invited,proto3,oneof"`
@@ -578,6 +592,8 @@ func (*FromWorker_Outcome) isFromWorker_Kind() {}
 func (*FromWorker_Connections) isFromWorker_Kind() {}
 
 func (*FromWorker_Assignment) isFromWorker_Kind() {}
+
+func (*FromWorker_AgentAnswer) isFromWorker_Kind() {}
 
 func (*FromWorker_Invited) isFromWorker_Kind() {}
 
@@ -2007,6 +2023,10 @@ type Command struct {
 	Temporary bool `protobuf:"varint,121,opt,name=temporary,proto3" json:"temporary,omitempty"`
 	// In place of a change. It is safe to repeat, so it has no id, and most leave nothing in the log.
 	RecorderReport *adminpb.RecorderReport `protobuf:"bytes,160,opt,name=recorder_report,json=recorderReport,proto3" json:"recorder_report,omitempty"`
+	// The same holds for this. From version 6, as is the next.
+	AgentReport *AgentReport `protobuf:"bytes,161,opt,name=agent_report,json=agentReport,proto3" json:"agent_report,omitempty"`
+	// In place of a change, or with create.
+	Dispatching *Dispatching `protobuf:"bytes,162,opt,name=dispatching,proto3" json:"dispatching,omitempty"`
 	// In place of a change. From version 6.
 	Restore *RestoreLog `protobuf:"bytes,700,opt,name=restore,proto3" json:"restore,omitempty"`
 	// As in Admission.
@@ -2188,6 +2208,20 @@ func (x *Command) GetRecorderReport() *adminpb.RecorderReport {
 	return nil
 }
 
+func (x *Command) GetAgentReport() *AgentReport {
+	if x != nil {
+		return x.AgentReport
+	}
+	return nil
+}
+
+func (x *Command) GetDispatching() *Dispatching {
+	if x != nil {
+		return x.Dispatching
+	}
+	return nil
+}
+
 func (x *Command) GetRestore() *RestoreLog {
 	if x != nil {
 		return x.Restore
@@ -2343,7 +2377,7 @@ var File_clusterpb_worker_proto protoreflect.FileDescriptor
 
 const file_clusterpb_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x16clusterpb/worker.proto\x12\x0flantern.cluster\x1a\x17adminpb/recording.proto\x1a\x17clusterpb/handoff.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xc4\x05\n" +
+	"\x16clusterpb/worker.proto\x12\x0flantern.cluster\x1a\x17adminpb/recording.proto\x1a\x15clusterpb/agent.proto\x1a\x17clusterpb/handoff.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xc4\x05\n" +
 	"\bToWorker\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x121\n" +
 	"\x06attach\x18\x02 \x01(\v2\x17.lantern.cluster.AttachH\x00R\x06attach\x121\n" +
@@ -2360,7 +2394,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\tevictions\x18Z \x01(\v2\x1a.lantern.cluster.EvictionsH\x00R\tevictions\x12,\n" +
 	"\x04dtls\x18\xaa\x01 \x01(\v2\x15.lantern.cluster.DtlsH\x00R\x04dtls\x12'\n" +
 	"\x0fstore_available\x18\x0f \x01(\bR\x0estoreAvailableB\x06\n" +
-	"\x04kind\"\xf9\x06\n" +
+	"\x04kind\"\xbd\a\n" +
 	"\n" +
 	"FromWorker\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x04R\bsessions\x129\n" +
@@ -2371,7 +2405,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\vconnections\x18\x1e \x01(\v2\x1b.lantern.signal.ConnectionsH\x00R\vconnections\x12D\n" +
 	"\n" +
 	"assignment\x18\xa0\x01 \x01(\v2!.lantern.cluster.SealedAssignmentH\x00R\n" +
-	"assignment\x125\n" +
+	"assignment\x12B\n" +
+	"\fagent_answer\x18\xa1\x01 \x01(\v2\x1c.lantern.cluster.AgentAnswerH\x00R\vagentAnswer\x125\n" +
 	"\ainvited\x18\xbc\x05 \x01(\v2\x18.lantern.cluster.InvitedH\x00R\ainvited\x127\n" +
 	"\bwelcomes\x18\n" +
 	" \x01(\v2\x19.lantern.cluster.WelcomesH\x00R\bwelcomes\x127\n" +
@@ -2500,7 +2535,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x03ask\x18\x01 \x01(\bR\x03ask\"<\n" +
 	"\bDelivery\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
-	"\x05event\x18\x02 \x01(\fR\x05event\"\xd8\x06\n" +
+	"\x05event\x18\x02 \x01(\fR\x05event\"\xdb\a\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
@@ -2521,7 +2556,9 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x0efirst_tried_us\x18o \x01(\x03R\ffirstTriedUs\x12\x16\n" +
 	"\x06delete\x18x \x01(\bR\x06delete\x12\x1c\n" +
 	"\ttemporary\x18y \x01(\bR\ttemporary\x12G\n" +
-	"\x0frecorder_report\x18\xa0\x01 \x01(\v2\x1d.lantern.admin.RecorderReportR\x0erecorderReport\x126\n" +
+	"\x0frecorder_report\x18\xa0\x01 \x01(\v2\x1d.lantern.admin.RecorderReportR\x0erecorderReport\x12@\n" +
+	"\fagent_report\x18\xa1\x01 \x01(\v2\x1c.lantern.cluster.AgentReportR\vagentReport\x12?\n" +
+	"\vdispatching\x18\xa2\x01 \x01(\v2\x1c.lantern.cluster.DispatchingR\vdispatching\x126\n" +
 	"\arestore\x18\xbc\x05 \x01(\v2\x1b.lantern.cluster.RestoreLogR\arestore\x12#\n" +
 	"\rclock_skew_us\x18\xbd\x05 \x01(\x12R\vclockSkewUs\x120\n" +
 	"\x06invite\x18\xbe\x05 \x01(\v2\x17.lantern.cluster.InviteR\x06invite\x123\n" +
@@ -2576,24 +2613,27 @@ var file_clusterpb_worker_proto_goTypes = []any{
 	(*signalpb.ServerMessage)(nil), // 25: lantern.signal.ServerMessage
 	(*signalpb.Event)(nil),         // 26: lantern.signal.Event
 	(*signalpb.Connections)(nil),   // 27: lantern.signal.Connections
-	(*logpb.Pass)(nil),             // 28: lantern.log.Pass
-	(*signalpb.Error)(nil),         // 29: lantern.signal.Error
-	(*adminpb.Assignment)(nil),     // 30: lantern.admin.Assignment
-	(*logpb.Worker)(nil),           // 31: lantern.log.Worker
-	(*HandoffRequest)(nil),         // 32: lantern.cluster.HandoffRequest
-	(*signalpb.Attached)(nil),      // 33: lantern.signal.Attached
-	(*signalpb.Route)(nil),         // 34: lantern.signal.Route
-	(*signalpb.Participant)(nil),   // 35: lantern.signal.Participant
-	(*signalpb.Grants)(nil),        // 36: lantern.signal.Grants
-	(*signalpb.Transport)(nil),     // 37: lantern.signal.Transport
-	(*signalpb.PreviousStay)(nil),  // 38: lantern.signal.PreviousStay
-	(*logpb.Credentials)(nil),      // 39: lantern.log.Credentials
-	(*signalpb.Track)(nil),         // 40: lantern.signal.Track
-	(*logpb.Claim)(nil),            // 41: lantern.log.Claim
-	(*signalpb.Change)(nil),        // 42: lantern.signal.Change
-	(*adminpb.RecorderReport)(nil), // 43: lantern.admin.RecorderReport
-	(*logpb.Saved)(nil),            // 44: lantern.log.Saved
-	(*logpb.Removal)(nil),          // 45: lantern.log.Removal
+	(*AgentAnswer)(nil),            // 28: lantern.cluster.AgentAnswer
+	(*logpb.Pass)(nil),             // 29: lantern.log.Pass
+	(*signalpb.Error)(nil),         // 30: lantern.signal.Error
+	(*adminpb.Assignment)(nil),     // 31: lantern.admin.Assignment
+	(*logpb.Worker)(nil),           // 32: lantern.log.Worker
+	(*HandoffRequest)(nil),         // 33: lantern.cluster.HandoffRequest
+	(*signalpb.Attached)(nil),      // 34: lantern.signal.Attached
+	(*signalpb.Route)(nil),         // 35: lantern.signal.Route
+	(*signalpb.Participant)(nil),   // 36: lantern.signal.Participant
+	(*signalpb.Grants)(nil),        // 37: lantern.signal.Grants
+	(*signalpb.Transport)(nil),     // 38: lantern.signal.Transport
+	(*signalpb.PreviousStay)(nil),  // 39: lantern.signal.PreviousStay
+	(*logpb.Credentials)(nil),      // 40: lantern.log.Credentials
+	(*signalpb.Track)(nil),         // 41: lantern.signal.Track
+	(*logpb.Claim)(nil),            // 42: lantern.log.Claim
+	(*signalpb.Change)(nil),        // 43: lantern.signal.Change
+	(*adminpb.RecorderReport)(nil), // 44: lantern.admin.RecorderReport
+	(*AgentReport)(nil),            // 45: lantern.cluster.AgentReport
+	(*Dispatching)(nil),            // 46: lantern.cluster.Dispatching
+	(*logpb.Saved)(nil),            // 47: lantern.log.Saved
+	(*logpb.Removal)(nil),          // 48: lantern.log.Removal
 }
 var file_clusterpb_worker_proto_depIdxs = []int32{
 	7,  // 0: lantern.cluster.ToWorker.attach:type_name -> lantern.cluster.Attach
@@ -2613,45 +2653,48 @@ var file_clusterpb_worker_proto_depIdxs = []int32{
 	26, // 14: lantern.cluster.FromWorker.outcome:type_name -> lantern.signal.Event
 	27, // 15: lantern.cluster.FromWorker.connections:type_name -> lantern.signal.Connections
 	4,  // 16: lantern.cluster.FromWorker.assignment:type_name -> lantern.cluster.SealedAssignment
-	3,  // 17: lantern.cluster.FromWorker.invited:type_name -> lantern.cluster.Invited
-	10, // 18: lantern.cluster.FromWorker.welcomes:type_name -> lantern.cluster.Welcomes
-	12, // 19: lantern.cluster.FromWorker.roster:type_name -> lantern.cluster.RosterUpdate
-	28, // 20: lantern.cluster.FromWorker.pass:type_name -> lantern.log.Pass
-	6,  // 21: lantern.cluster.FromWorker.evictions:type_name -> lantern.cluster.Evictions
-	2,  // 22: lantern.cluster.FromWorker.invite:type_name -> lantern.cluster.Invite
-	20, // 23: lantern.cluster.Invite.people:type_name -> lantern.cluster.Invite.Mover
-	29, // 24: lantern.cluster.Invited.refusal:type_name -> lantern.signal.Error
-	30, // 25: lantern.cluster.SealedAssignment.assignment:type_name -> lantern.admin.Assignment
-	31, // 26: lantern.cluster.Evictions.of:type_name -> lantern.log.Worker
-	32, // 27: lantern.cluster.Evictions.requests:type_name -> lantern.cluster.HandoffRequest
-	14, // 28: lantern.cluster.Attach.admission:type_name -> lantern.cluster.Admission
-	14, // 29: lantern.cluster.Attach.expired:type_name -> lantern.cluster.Admission
-	9,  // 30: lantern.cluster.Resumes.items:type_name -> lantern.cluster.Resumption
-	33, // 31: lantern.cluster.Welcomes.common:type_name -> lantern.signal.Attached
-	11, // 32: lantern.cluster.Welcomes.items:type_name -> lantern.cluster.Welcome
-	34, // 33: lantern.cluster.Welcome.route:type_name -> lantern.signal.Route
-	13, // 34: lantern.cluster.RosterUpdate.items:type_name -> lantern.cluster.RosterItem
-	35, // 35: lantern.cluster.Admission.participant:type_name -> lantern.signal.Participant
-	36, // 36: lantern.cluster.Admission.grants:type_name -> lantern.signal.Grants
-	37, // 37: lantern.cluster.Admission.transport:type_name -> lantern.signal.Transport
-	38, // 38: lantern.cluster.Admission.previous:type_name -> lantern.signal.PreviousStay
-	28, // 39: lantern.cluster.Admission.pass:type_name -> lantern.log.Pass
-	39, // 40: lantern.cluster.Admission.limit:type_name -> lantern.log.Credentials
-	40, // 41: lantern.cluster.Admission.tracks:type_name -> lantern.signal.Track
-	41, // 42: lantern.cluster.Detach.successor:type_name -> lantern.log.Claim
-	42, // 43: lantern.cluster.Command.change:type_name -> lantern.signal.Change
-	43, // 44: lantern.cluster.Command.recorder_report:type_name -> lantern.admin.RecorderReport
-	19, // 45: lantern.cluster.Command.restore:type_name -> lantern.cluster.RestoreLog
-	2,  // 46: lantern.cluster.Command.invite:type_name -> lantern.cluster.Invite
-	3,  // 47: lantern.cluster.Command.invited:type_name -> lantern.cluster.Invited
-	44, // 48: lantern.cluster.RestoreLog.saved:type_name -> lantern.log.Saved
-	45, // 49: lantern.cluster.RestoreLog.removals:type_name -> lantern.log.Removal
-	36, // 50: lantern.cluster.Invite.Mover.grants:type_name -> lantern.signal.Grants
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	28, // 17: lantern.cluster.FromWorker.agent_answer:type_name -> lantern.cluster.AgentAnswer
+	3,  // 18: lantern.cluster.FromWorker.invited:type_name -> lantern.cluster.Invited
+	10, // 19: lantern.cluster.FromWorker.welcomes:type_name -> lantern.cluster.Welcomes
+	12, // 20: lantern.cluster.FromWorker.roster:type_name -> lantern.cluster.RosterUpdate
+	29, // 21: lantern.cluster.FromWorker.pass:type_name -> lantern.log.Pass
+	6,  // 22: lantern.cluster.FromWorker.evictions:type_name -> lantern.cluster.Evictions
+	2,  // 23: lantern.cluster.FromWorker.invite:type_name -> lantern.cluster.Invite
+	20, // 24: lantern.cluster.Invite.people:type_name -> lantern.cluster.Invite.Mover
+	30, // 25: lantern.cluster.Invited.refusal:type_name -> lantern.signal.Error
+	31, // 26: lantern.cluster.SealedAssignment.assignment:type_name -> lantern.admin.Assignment
+	32, // 27: lantern.cluster.Evictions.of:type_name -> lantern.log.Worker
+	33, // 28: lantern.cluster.Evictions.requests:type_name -> lantern.cluster.HandoffRequest
+	14, // 29: lantern.cluster.Attach.admission:type_name -> lantern.cluster.Admission
+	14, // 30: lantern.cluster.Attach.expired:type_name -> lantern.cluster.Admission
+	9,  // 31: lantern.cluster.Resumes.items:type_name -> lantern.cluster.Resumption
+	34, // 32: lantern.cluster.Welcomes.common:type_name -> lantern.signal.Attached
+	11, // 33: lantern.cluster.Welcomes.items:type_name -> lantern.cluster.Welcome
+	35, // 34: lantern.cluster.Welcome.route:type_name -> lantern.signal.Route
+	13, // 35: lantern.cluster.RosterUpdate.items:type_name -> lantern.cluster.RosterItem
+	36, // 36: lantern.cluster.Admission.participant:type_name -> lantern.signal.Participant
+	37, // 37: lantern.cluster.Admission.grants:type_name -> lantern.signal.Grants
+	38, // 38: lantern.cluster.Admission.transport:type_name -> lantern.signal.Transport
+	39, // 39: lantern.cluster.Admission.previous:type_name -> lantern.signal.PreviousStay
+	29, // 40: lantern.cluster.Admission.pass:type_name -> lantern.log.Pass
+	40, // 41: lantern.cluster.Admission.limit:type_name -> lantern.log.Credentials
+	41, // 42: lantern.cluster.Admission.tracks:type_name -> lantern.signal.Track
+	42, // 43: lantern.cluster.Detach.successor:type_name -> lantern.log.Claim
+	43, // 44: lantern.cluster.Command.change:type_name -> lantern.signal.Change
+	44, // 45: lantern.cluster.Command.recorder_report:type_name -> lantern.admin.RecorderReport
+	45, // 46: lantern.cluster.Command.agent_report:type_name -> lantern.cluster.AgentReport
+	46, // 47: lantern.cluster.Command.dispatching:type_name -> lantern.cluster.Dispatching
+	19, // 48: lantern.cluster.Command.restore:type_name -> lantern.cluster.RestoreLog
+	2,  // 49: lantern.cluster.Command.invite:type_name -> lantern.cluster.Invite
+	3,  // 50: lantern.cluster.Command.invited:type_name -> lantern.cluster.Invited
+	47, // 51: lantern.cluster.RestoreLog.saved:type_name -> lantern.log.Saved
+	48, // 52: lantern.cluster.RestoreLog.removals:type_name -> lantern.log.Removal
+	37, // 53: lantern.cluster.Invite.Mover.grants:type_name -> lantern.signal.Grants
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_worker_proto_init() }
@@ -2659,6 +2702,7 @@ func file_clusterpb_worker_proto_init() {
 	if File_clusterpb_worker_proto != nil {
 		return
 	}
+	file_clusterpb_agent_proto_init()
 	file_clusterpb_handoff_proto_init()
 	file_clusterpb_worker_proto_msgTypes[0].OneofWrappers = []any{
 		(*ToWorker_Attach)(nil),
@@ -2681,6 +2725,7 @@ func file_clusterpb_worker_proto_init() {
 		(*FromWorker_Outcome)(nil),
 		(*FromWorker_Connections)(nil),
 		(*FromWorker_Assignment)(nil),
+		(*FromWorker_AgentAnswer)(nil),
 		(*FromWorker_Invited)(nil),
 		(*FromWorker_Welcomes)(nil),
 		(*FromWorker_Roster)(nil),

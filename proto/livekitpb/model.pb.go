@@ -247,6 +247,52 @@ func (VideoQuality) EnumDescriptor() ([]byte, []int) {
 	return file_livekitpb_model_proto_rawDescGZIP(), []int{3}
 }
 
+type JobRestartPolicy int32
+
+const (
+	JobRestartPolicy_JRP_ON_FAILURE JobRestartPolicy = 0
+	JobRestartPolicy_JRP_NEVER      JobRestartPolicy = 1
+)
+
+// Enum value maps for JobRestartPolicy.
+var (
+	JobRestartPolicy_name = map[int32]string{
+		0: "JRP_ON_FAILURE",
+		1: "JRP_NEVER",
+	}
+	JobRestartPolicy_value = map[string]int32{
+		"JRP_ON_FAILURE": 0,
+		"JRP_NEVER":      1,
+	}
+)
+
+func (x JobRestartPolicy) Enum() *JobRestartPolicy {
+	p := new(JobRestartPolicy)
+	*p = x
+	return p
+}
+
+func (x JobRestartPolicy) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (JobRestartPolicy) Descriptor() protoreflect.EnumDescriptor {
+	return file_livekitpb_model_proto_enumTypes[4].Descriptor()
+}
+
+func (JobRestartPolicy) Type() protoreflect.EnumType {
+	return &file_livekitpb_model_proto_enumTypes[4]
+}
+
+func (x JobRestartPolicy) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use JobRestartPolicy.Descriptor instead.
+func (JobRestartPolicy) EnumDescriptor() ([]byte, []int) {
+	return file_livekitpb_model_proto_rawDescGZIP(), []int{4}
+}
+
 type ParticipantInfo_State int32
 
 const (
@@ -280,11 +326,11 @@ func (x ParticipantInfo_State) String() string {
 }
 
 func (ParticipantInfo_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_livekitpb_model_proto_enumTypes[4].Descriptor()
+	return file_livekitpb_model_proto_enumTypes[5].Descriptor()
 }
 
 func (ParticipantInfo_State) Type() protoreflect.EnumType {
-	return &file_livekitpb_model_proto_enumTypes[4]
+	return &file_livekitpb_model_proto_enumTypes[5]
 }
 
 func (x ParticipantInfo_State) Number() protoreflect.EnumNumber {
@@ -335,11 +381,11 @@ func (x ParticipantInfo_Kind) String() string {
 }
 
 func (ParticipantInfo_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_livekitpb_model_proto_enumTypes[5].Descriptor()
+	return file_livekitpb_model_proto_enumTypes[6].Descriptor()
 }
 
 func (ParticipantInfo_Kind) Type() protoreflect.EnumType {
-	return &file_livekitpb_model_proto_enumTypes[5]
+	return &file_livekitpb_model_proto_enumTypes[6]
 }
 
 func (x ParticipantInfo_Kind) Number() protoreflect.EnumNumber {
@@ -381,11 +427,11 @@ func (x DataPacket_Kind) String() string {
 }
 
 func (DataPacket_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_livekitpb_model_proto_enumTypes[6].Descriptor()
+	return file_livekitpb_model_proto_enumTypes[7].Descriptor()
 }
 
 func (DataPacket_Kind) Type() protoreflect.EnumType {
-	return &file_livekitpb_model_proto_enumTypes[6]
+	return &file_livekitpb_model_proto_enumTypes[7]
 }
 
 func (x DataPacket_Kind) Number() protoreflect.EnumNumber {
@@ -1280,6 +1326,83 @@ func (x *UserPacket) GetDestinationIdentities() []string {
 	return nil
 }
 
+// RoomAgent is a dispatch among a room's settings.
+type RoomAgent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AgentName     string                 `protobuf:"bytes,1,opt,name=agent_name,json=agentName,proto3" json:"agent_name,omitempty"`
+	Metadata      string                 `protobuf:"bytes,2,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	RestartPolicy JobRestartPolicy       `protobuf:"varint,3,opt,name=restart_policy,json=restartPolicy,proto3,enum=lantern.livekit.JobRestartPolicy" json:"restart_policy,omitempty"`
+	Deployment    string                 `protobuf:"bytes,4,opt,name=deployment,proto3" json:"deployment,omitempty"`
+	Attributes    map[string]string      `protobuf:"bytes,5,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoomAgent) Reset() {
+	*x = RoomAgent{}
+	mi := &file_livekitpb_model_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoomAgent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoomAgent) ProtoMessage() {}
+
+func (x *RoomAgent) ProtoReflect() protoreflect.Message {
+	mi := &file_livekitpb_model_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoomAgent.ProtoReflect.Descriptor instead.
+func (*RoomAgent) Descriptor() ([]byte, []int) {
+	return file_livekitpb_model_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RoomAgent) GetAgentName() string {
+	if x != nil {
+		return x.AgentName
+	}
+	return ""
+}
+
+func (x *RoomAgent) GetMetadata() string {
+	if x != nil {
+		return x.Metadata
+	}
+	return ""
+}
+
+func (x *RoomAgent) GetRestartPolicy() JobRestartPolicy {
+	if x != nil {
+		return x.RestartPolicy
+	}
+	return JobRestartPolicy_JRP_ON_FAILURE
+}
+
+func (x *RoomAgent) GetDeployment() string {
+	if x != nil {
+		return x.Deployment
+	}
+	return ""
+}
+
+func (x *RoomAgent) GetAttributes() map[string]string {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
 var File_livekitpb_model_proto protoreflect.FileDescriptor
 
 const file_livekitpb_model_proto_rawDesc = "" +
@@ -1397,7 +1520,21 @@ const file_livekitpb_model_proto_rawDesc = "" +
 	"\x05topic\x18\x04 \x01(\tH\x00R\x05topic\x88\x01\x01\x121\n" +
 	"\x14participant_identity\x18\x05 \x01(\tR\x13participantIdentity\x125\n" +
 	"\x16destination_identities\x18\x06 \x03(\tR\x15destinationIdentitiesB\b\n" +
-	"\x06_topic*\xe1\x01\n" +
+	"\x06_topic\"\xbb\x02\n" +
+	"\tRoomAgent\x12\x1d\n" +
+	"\n" +
+	"agent_name\x18\x01 \x01(\tR\tagentName\x12\x1a\n" +
+	"\bmetadata\x18\x02 \x01(\tR\bmetadata\x12H\n" +
+	"\x0erestart_policy\x18\x03 \x01(\x0e2!.lantern.livekit.JobRestartPolicyR\rrestartPolicy\x12\x1e\n" +
+	"\n" +
+	"deployment\x18\x04 \x01(\tR\n" +
+	"deployment\x12J\n" +
+	"\n" +
+	"attributes\x18\x05 \x03(\v2*.lantern.livekit.RoomAgent.AttributesEntryR\n" +
+	"attributes\x1a=\n" +
+	"\x0fAttributesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01*\xe1\x01\n" +
 	"\x10DisconnectReason\x12\x12\n" +
 	"\x0eUNKNOWN_REASON\x10\x00\x12\x14\n" +
 	"\x10CLIENT_INITIATED\x10\x01\x12\x16\n" +
@@ -1425,7 +1562,10 @@ const file_livekitpb_model_proto_rawDesc = "" +
 	"\n" +
 	"\x06MEDIUM\x10\x01\x12\b\n" +
 	"\x04HIGH\x10\x02\x12\a\n" +
-	"\x03OFF\x10\x03B0Z.github.com/lanternwork/lantern/proto/livekitpbb\x06proto3"
+	"\x03OFF\x10\x03*5\n" +
+	"\x10JobRestartPolicy\x12\x12\n" +
+	"\x0eJRP_ON_FAILURE\x10\x00\x12\r\n" +
+	"\tJRP_NEVER\x10\x01B0Z.github.com/lanternwork/lantern/proto/livekitpbb\x06proto3"
 
 var (
 	file_livekitpb_model_proto_rawDescOnce sync.Once
@@ -1439,49 +1579,54 @@ func file_livekitpb_model_proto_rawDescGZIP() []byte {
 	return file_livekitpb_model_proto_rawDescData
 }
 
-var file_livekitpb_model_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_livekitpb_model_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_livekitpb_model_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
+var file_livekitpb_model_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_livekitpb_model_proto_goTypes = []any{
 	(DisconnectReason)(0),         // 0: lantern.livekit.DisconnectReason
 	(TrackType)(0),                // 1: lantern.livekit.TrackType
 	(TrackSource)(0),              // 2: lantern.livekit.TrackSource
 	(VideoQuality)(0),             // 3: lantern.livekit.VideoQuality
-	(ParticipantInfo_State)(0),    // 4: lantern.livekit.ParticipantInfo.State
-	(ParticipantInfo_Kind)(0),     // 5: lantern.livekit.ParticipantInfo.Kind
-	(DataPacket_Kind)(0),          // 6: lantern.livekit.DataPacket.Kind
-	(*Room)(nil),                  // 7: lantern.livekit.Room
-	(*Codec)(nil),                 // 8: lantern.livekit.Codec
-	(*ParticipantInfo)(nil),       // 9: lantern.livekit.ParticipantInfo
-	(*ParticipantPermission)(nil), // 10: lantern.livekit.ParticipantPermission
-	(*TrackInfo)(nil),             // 11: lantern.livekit.TrackInfo
-	(*TrackCodec)(nil),            // 12: lantern.livekit.TrackCodec
-	(*VideoLayer)(nil),            // 13: lantern.livekit.VideoLayer
-	(*DataPacket)(nil),            // 14: lantern.livekit.DataPacket
-	(*UserPacket)(nil),            // 15: lantern.livekit.UserPacket
-	nil,                           // 16: lantern.livekit.ParticipantInfo.AttributesEntry
+	(JobRestartPolicy)(0),         // 4: lantern.livekit.JobRestartPolicy
+	(ParticipantInfo_State)(0),    // 5: lantern.livekit.ParticipantInfo.State
+	(ParticipantInfo_Kind)(0),     // 6: lantern.livekit.ParticipantInfo.Kind
+	(DataPacket_Kind)(0),          // 7: lantern.livekit.DataPacket.Kind
+	(*Room)(nil),                  // 8: lantern.livekit.Room
+	(*Codec)(nil),                 // 9: lantern.livekit.Codec
+	(*ParticipantInfo)(nil),       // 10: lantern.livekit.ParticipantInfo
+	(*ParticipantPermission)(nil), // 11: lantern.livekit.ParticipantPermission
+	(*TrackInfo)(nil),             // 12: lantern.livekit.TrackInfo
+	(*TrackCodec)(nil),            // 13: lantern.livekit.TrackCodec
+	(*VideoLayer)(nil),            // 14: lantern.livekit.VideoLayer
+	(*DataPacket)(nil),            // 15: lantern.livekit.DataPacket
+	(*UserPacket)(nil),            // 16: lantern.livekit.UserPacket
+	(*RoomAgent)(nil),             // 17: lantern.livekit.RoomAgent
+	nil,                           // 18: lantern.livekit.ParticipantInfo.AttributesEntry
+	nil,                           // 19: lantern.livekit.RoomAgent.AttributesEntry
 }
 var file_livekitpb_model_proto_depIdxs = []int32{
-	8,  // 0: lantern.livekit.Room.enabled_codecs:type_name -> lantern.livekit.Codec
-	4,  // 1: lantern.livekit.ParticipantInfo.state:type_name -> lantern.livekit.ParticipantInfo.State
-	11, // 2: lantern.livekit.ParticipantInfo.tracks:type_name -> lantern.livekit.TrackInfo
-	10, // 3: lantern.livekit.ParticipantInfo.permission:type_name -> lantern.livekit.ParticipantPermission
-	5,  // 4: lantern.livekit.ParticipantInfo.kind:type_name -> lantern.livekit.ParticipantInfo.Kind
-	16, // 5: lantern.livekit.ParticipantInfo.attributes:type_name -> lantern.livekit.ParticipantInfo.AttributesEntry
+	9,  // 0: lantern.livekit.Room.enabled_codecs:type_name -> lantern.livekit.Codec
+	5,  // 1: lantern.livekit.ParticipantInfo.state:type_name -> lantern.livekit.ParticipantInfo.State
+	12, // 2: lantern.livekit.ParticipantInfo.tracks:type_name -> lantern.livekit.TrackInfo
+	11, // 3: lantern.livekit.ParticipantInfo.permission:type_name -> lantern.livekit.ParticipantPermission
+	6,  // 4: lantern.livekit.ParticipantInfo.kind:type_name -> lantern.livekit.ParticipantInfo.Kind
+	18, // 5: lantern.livekit.ParticipantInfo.attributes:type_name -> lantern.livekit.ParticipantInfo.AttributesEntry
 	0,  // 6: lantern.livekit.ParticipantInfo.disconnect_reason:type_name -> lantern.livekit.DisconnectReason
 	2,  // 7: lantern.livekit.ParticipantPermission.can_publish_sources:type_name -> lantern.livekit.TrackSource
 	1,  // 8: lantern.livekit.TrackInfo.type:type_name -> lantern.livekit.TrackType
 	2,  // 9: lantern.livekit.TrackInfo.source:type_name -> lantern.livekit.TrackSource
-	13, // 10: lantern.livekit.TrackInfo.layers:type_name -> lantern.livekit.VideoLayer
-	12, // 11: lantern.livekit.TrackInfo.codecs:type_name -> lantern.livekit.TrackCodec
-	13, // 12: lantern.livekit.TrackCodec.layers:type_name -> lantern.livekit.VideoLayer
+	14, // 10: lantern.livekit.TrackInfo.layers:type_name -> lantern.livekit.VideoLayer
+	13, // 11: lantern.livekit.TrackInfo.codecs:type_name -> lantern.livekit.TrackCodec
+	14, // 12: lantern.livekit.TrackCodec.layers:type_name -> lantern.livekit.VideoLayer
 	3,  // 13: lantern.livekit.VideoLayer.quality:type_name -> lantern.livekit.VideoQuality
-	6,  // 14: lantern.livekit.DataPacket.kind:type_name -> lantern.livekit.DataPacket.Kind
-	15, // 15: lantern.livekit.DataPacket.user:type_name -> lantern.livekit.UserPacket
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	7,  // 14: lantern.livekit.DataPacket.kind:type_name -> lantern.livekit.DataPacket.Kind
+	16, // 15: lantern.livekit.DataPacket.user:type_name -> lantern.livekit.UserPacket
+	4,  // 16: lantern.livekit.RoomAgent.restart_policy:type_name -> lantern.livekit.JobRestartPolicy
+	19, // 17: lantern.livekit.RoomAgent.attributes:type_name -> lantern.livekit.RoomAgent.AttributesEntry
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_livekitpb_model_proto_init() }
@@ -1495,8 +1640,8 @@ func file_livekitpb_model_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_livekitpb_model_proto_rawDesc), len(file_livekitpb_model_proto_rawDesc)),
-			NumEnums:      7,
-			NumMessages:   10,
+			NumEnums:      8,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,7 +33,7 @@ type NewRoom struct {
 	Egress           *NewRoom_Unsupported   `protobuf:"bytes,6,opt,name=egress,proto3" json:"egress,omitempty"`
 	DepartureTimeout uint32                 `protobuf:"varint,10,opt,name=departure_timeout,json=departureTimeout,proto3" json:"departure_timeout,omitempty"`
 	RoomPreset       string                 `protobuf:"bytes,12,opt,name=room_preset,json=roomPreset,proto3" json:"room_preset,omitempty"`
-	Agents           []*NewRoom_Unsupported `protobuf:"bytes,14,rep,name=agents,proto3" json:"agents,omitempty"`
+	Agents           []*RoomAgent           `protobuf:"bytes,14,rep,name=agents,proto3" json:"agents,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -117,7 +117,7 @@ func (x *NewRoom) GetRoomPreset() string {
 	return ""
 }
 
-func (x *NewRoom) GetAgents() []*NewRoom_Unsupported {
+func (x *NewRoom) GetAgents() []*RoomAgent {
 	if x != nil {
 		return x.Agents
 	}
@@ -964,7 +964,7 @@ var File_livekitpb_service_proto protoreflect.FileDescriptor
 
 const file_livekitpb_service_proto_rawDesc = "" +
 	"\n" +
-	"\x17livekitpb/service.proto\x12\x0flantern.livekit\x1a\x13adminpb/admin.proto\x1a\x16livekitpb/egress.proto\x1a\x15livekitpb/model.proto\"\xe2\x02\n" +
+	"\x17livekitpb/service.proto\x12\x0flantern.livekit\x1a\x13adminpb/admin.proto\x1a\x16livekitpb/egress.proto\x1a\x15livekitpb/model.proto\"\xd8\x02\n" +
 	"\aNewRoom\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rempty_timeout\x18\x02 \x01(\rR\femptyTimeout\x12)\n" +
@@ -974,8 +974,8 @@ const file_livekitpb_service_proto_rawDesc = "" +
 	"\x11departure_timeout\x18\n" +
 	" \x01(\rR\x10departureTimeout\x12\x1f\n" +
 	"\vroom_preset\x18\f \x01(\tR\n" +
-	"roomPreset\x12<\n" +
-	"\x06agents\x18\x0e \x03(\v2$.lantern.livekit.NewRoom.UnsupportedR\x06agents\x1a\r\n" +
+	"roomPreset\x122\n" +
+	"\x06agents\x18\x0e \x03(\v2\x1a.lantern.livekit.RoomAgentR\x06agents\x1a\r\n" +
 	"\vUnsupported\"!\n" +
 	"\tRoomNames\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"7\n" +
@@ -1075,27 +1075,28 @@ var file_livekitpb_service_proto_goTypes = []any{
 	(*NewRoom_Unsupported)(nil),      // 13: lantern.livekit.NewRoom.Unsupported
 	nil,                              // 14: lantern.livekit.ParticipantChange.AttributesEntry
 	(*SubscriptionChange_Group)(nil), // 15: lantern.livekit.SubscriptionChange.Group
-	(*Room)(nil),                     // 16: lantern.livekit.Room
-	(*ParticipantInfo)(nil),          // 17: lantern.livekit.ParticipantInfo
-	(*ParticipantPermission)(nil),    // 18: lantern.livekit.ParticipantPermission
-	(*TrackInfo)(nil),                // 19: lantern.livekit.TrackInfo
-	(*EgressInfo)(nil),               // 20: lantern.livekit.EgressInfo
-	(*adminpb.Notice)(nil),           // 21: lantern.admin.Notice
+	(*RoomAgent)(nil),                // 16: lantern.livekit.RoomAgent
+	(*Room)(nil),                     // 17: lantern.livekit.Room
+	(*ParticipantInfo)(nil),          // 18: lantern.livekit.ParticipantInfo
+	(*ParticipantPermission)(nil),    // 19: lantern.livekit.ParticipantPermission
+	(*TrackInfo)(nil),                // 20: lantern.livekit.TrackInfo
+	(*EgressInfo)(nil),               // 21: lantern.livekit.EgressInfo
+	(*adminpb.Notice)(nil),           // 22: lantern.admin.Notice
 }
 var file_livekitpb_service_proto_depIdxs = []int32{
 	13, // 0: lantern.livekit.NewRoom.egress:type_name -> lantern.livekit.NewRoom.Unsupported
-	13, // 1: lantern.livekit.NewRoom.agents:type_name -> lantern.livekit.NewRoom.Unsupported
-	16, // 2: lantern.livekit.RoomList.rooms:type_name -> lantern.livekit.Room
-	17, // 3: lantern.livekit.ParticipantList.participants:type_name -> lantern.livekit.ParticipantInfo
-	18, // 4: lantern.livekit.ParticipantChange.permission:type_name -> lantern.livekit.ParticipantPermission
+	16, // 1: lantern.livekit.NewRoom.agents:type_name -> lantern.livekit.RoomAgent
+	17, // 2: lantern.livekit.RoomList.rooms:type_name -> lantern.livekit.Room
+	18, // 3: lantern.livekit.ParticipantList.participants:type_name -> lantern.livekit.ParticipantInfo
+	19, // 4: lantern.livekit.ParticipantChange.permission:type_name -> lantern.livekit.ParticipantPermission
 	14, // 5: lantern.livekit.ParticipantChange.attributes:type_name -> lantern.livekit.ParticipantChange.AttributesEntry
 	15, // 6: lantern.livekit.SubscriptionChange.participant_tracks:type_name -> lantern.livekit.SubscriptionChange.Group
-	19, // 7: lantern.livekit.ChangedTrack.track:type_name -> lantern.livekit.TrackInfo
-	16, // 8: lantern.livekit.Hook.room:type_name -> lantern.livekit.Room
-	17, // 9: lantern.livekit.Hook.participant:type_name -> lantern.livekit.ParticipantInfo
-	19, // 10: lantern.livekit.Hook.track:type_name -> lantern.livekit.TrackInfo
-	20, // 11: lantern.livekit.Hook.egress_info:type_name -> lantern.livekit.EgressInfo
-	21, // 12: lantern.livekit.Hook.lantern:type_name -> lantern.admin.Notice
+	20, // 7: lantern.livekit.ChangedTrack.track:type_name -> lantern.livekit.TrackInfo
+	17, // 8: lantern.livekit.Hook.room:type_name -> lantern.livekit.Room
+	18, // 9: lantern.livekit.Hook.participant:type_name -> lantern.livekit.ParticipantInfo
+	20, // 10: lantern.livekit.Hook.track:type_name -> lantern.livekit.TrackInfo
+	21, // 11: lantern.livekit.Hook.egress_info:type_name -> lantern.livekit.EgressInfo
+	22, // 12: lantern.livekit.Hook.lantern:type_name -> lantern.admin.Notice
 	13, // [13:13] is the sub-list for method output_type
 	13, // [13:13] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name

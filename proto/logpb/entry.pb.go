@@ -111,6 +111,7 @@ type Entry struct {
 	//	*Entry_PlacesLapsed
 	//	*Entry_Recovered
 	//	*Entry_Recording
+	//	*Entry_Agents
 	//	*Entry_Moving
 	//	*Entry_Tallies
 	//	*Entry_LapsedThroughUs
@@ -387,6 +388,15 @@ func (x *Entry) GetRecording() *Recording {
 	if x != nil {
 		if x, ok := x.Detail.(*Entry_Recording); ok {
 			return x.Recording
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetAgents() *Agents {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_Agents); ok {
+			return x.Agents
 		}
 	}
 	return nil
@@ -681,6 +691,11 @@ type Entry_Recording struct {
 	Recording *Recording `protobuf:"bytes,160,opt,name=recording,proto3,oneof"`
 }
 
+type Entry_Agents struct {
+	// From version 6.
+	Agents *Agents `protobuf:"bytes,162,opt,name=agents,proto3,oneof"`
+}
+
 type Entry_Moving struct {
 	// With a move's result. From version 5.
 	Moving *Moving `protobuf:"bytes,180,opt,name=moving,proto3,oneof"`
@@ -757,6 +772,8 @@ func (*Entry_PlacesLapsed) isEntry_Detail() {}
 func (*Entry_Recovered) isEntry_Detail() {}
 
 func (*Entry_Recording) isEntry_Detail() {}
+
+func (*Entry_Agents) isEntry_Detail() {}
 
 func (*Entry_Moving) isEntry_Detail() {}
 
@@ -1701,6 +1718,158 @@ func (x *Recording) GetReportSequence() uint64 {
 	return 0
 }
 
+// Agents is a meeting's dispatches and jobs. In an entry, each replaces the one that it stands for, or is new and takes the entry's time.
+type Agents struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without their jobs, oldest first.
+	Dispatches []*adminpb.Dispatch `protobuf:"bytes,1,rep,name=dispatches,proto3" json:"dispatches,omitempty"`
+	Jobs       []*Job              `protobuf:"bytes,2,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// The meeting has had its first dispatches: those that it was created with, or else the one for the agent with no name.
+	Begun bool `protobuf:"varint,3,opt,name=begun,proto3" json:"begun,omitempty"`
+	// Only in an entry: the ids of dispatches that go, with their jobs.
+	Deleted       []string `protobuf:"bytes,4,rep,name=deleted,proto3" json:"deleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Agents) Reset() {
+	*x = Agents{}
+	mi := &file_logpb_entry_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Agents) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Agents) ProtoMessage() {}
+
+func (x *Agents) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Agents.ProtoReflect.Descriptor instead.
+func (*Agents) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Agents) GetDispatches() []*adminpb.Dispatch {
+	if x != nil {
+		return x.Dispatches
+	}
+	return nil
+}
+
+func (x *Agents) GetJobs() []*Job {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+func (x *Agents) GetBegun() bool {
+	if x != nil {
+		return x.Begun
+	}
+	return false
+}
+
+func (x *Agents) GetDeleted() []string {
+	if x != nil {
+		return x.Deleted
+	}
+	return nil
+}
+
+// Job is known by its dispatch and its subject.
+type Job struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Shown    *adminpb.Job           `protobuf:"bytes,1,opt,name=shown,proto3" json:"shown,omitempty"`
+	Dispatch string                 `protobuf:"bytes,2,opt,name=dispatch,proto3" json:"dispatch,omitempty"`
+	// Random for each attempt, and 0 once that is given up. Only the bot whose token has it may join.
+	Holder uint64 `protobuf:"fixed64,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	// The subject's participant id when the attempt began.
+	SubjectStay uint32 `protobuf:"varint,4,opt,name=subject_stay,json=subjectStay,proto3" json:"subject_stay,omitempty"`
+	// The bot of some attempt has been in the room.
+	HasJoined     bool `protobuf:"varint,5,opt,name=has_joined,json=hasJoined,proto3" json:"has_joined,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Job) Reset() {
+	*x = Job{}
+	mi := &file_logpb_entry_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Job) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Job) ProtoMessage() {}
+
+func (x *Job) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Job.ProtoReflect.Descriptor instead.
+func (*Job) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Job) GetShown() *adminpb.Job {
+	if x != nil {
+		return x.Shown
+	}
+	return nil
+}
+
+func (x *Job) GetDispatch() string {
+	if x != nil {
+		return x.Dispatch
+	}
+	return ""
+}
+
+func (x *Job) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *Job) GetSubjectStay() uint32 {
+	if x != nil {
+		return x.SubjectStay
+	}
+	return 0
+}
+
+func (x *Job) GetHasJoined() bool {
+	if x != nil {
+		return x.HasJoined
+	}
+	return false
+}
+
 // Saved is a room's own settings, with which each of its meetings starts. They outlast its log.
 type Saved struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1715,7 +1884,7 @@ type Saved struct {
 
 func (x *Saved) Reset() {
 	*x = Saved{}
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1896,7 @@ func (x *Saved) String() string {
 func (*Saved) ProtoMessage() {}
 
 func (x *Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1909,7 @@ func (x *Saved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Saved.ProtoReflect.Descriptor instead.
 func (*Saved) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Saved) GetMetadata() string {
@@ -1790,7 +1959,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1971,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1984,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Timeline) GetStarted() *Moment {
@@ -1865,7 +2034,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +2046,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +2059,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Moment) GetPosition() uint64 {
@@ -1919,7 +2088,7 @@ type Saving struct {
 
 func (x *Saving) Reset() {
 	*x = Saving{}
-	mi := &file_logpb_entry_proto_msgTypes[14]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2100,7 @@ func (x *Saving) String() string {
 func (*Saving) ProtoMessage() {}
 
 func (x *Saving) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[14]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2113,7 @@ func (x *Saving) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Saving.ProtoReflect.Descriptor instead.
 func (*Saving) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{14}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Saving) GetSaved() *Saved {
@@ -1978,7 +2147,7 @@ type Stay struct {
 
 func (x *Stay) Reset() {
 	*x = Stay{}
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2159,7 @@ func (x *Stay) String() string {
 func (*Stay) ProtoMessage() {}
 
 func (x *Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2172,7 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stay.ProtoReflect.Descriptor instead.
 func (*Stay) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Stay) GetParticipant() uint32 {
@@ -2078,7 +2247,7 @@ type Arrivals struct {
 
 func (x *Arrivals) Reset() {
 	*x = Arrivals{}
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2259,7 @@ func (x *Arrivals) String() string {
 func (*Arrivals) ProtoMessage() {}
 
 func (x *Arrivals) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2272,7 @@ func (x *Arrivals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrivals.ProtoReflect.Descriptor instead.
 func (*Arrivals) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Arrivals) GetHorizonUs() int64 {
@@ -2168,7 +2337,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2349,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2362,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Presence) GetMediaOnly() []uint32 {
@@ -2228,7 +2397,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2409,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2422,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Absence) GetParticipant() uint32 {
@@ -2290,7 +2459,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2471,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2484,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Settings) GetVersion() uint32 {
@@ -2404,7 +2573,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2585,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +2598,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Credentials) GetSecretHash() []byte {
@@ -2566,7 +2735,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2747,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2760,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Override) GetSigned() *signalpb.Grants {
@@ -2666,7 +2835,7 @@ type Superseded struct {
 
 func (x *Superseded) Reset() {
 	*x = Superseded{}
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2847,7 @@ func (x *Superseded) String() string {
 func (*Superseded) ProtoMessage() {}
 
 func (x *Superseded) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2860,7 @@ func (x *Superseded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Superseded.ProtoReflect.Descriptor instead.
 func (*Superseded) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Superseded) GetDenials() *signalpb.GrantsChange {
@@ -2740,7 +2909,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_logpb_entry_proto_msgTypes[23]
+	mi := &file_logpb_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2752,7 +2921,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[23]
+	mi := &file_logpb_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2765,7 +2934,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{23}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Ruling) GetValue() string {
@@ -2819,7 +2988,7 @@ type Guest struct {
 
 func (x *Guest) Reset() {
 	*x = Guest{}
-	mi := &file_logpb_entry_proto_msgTypes[24]
+	mi := &file_logpb_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +3000,7 @@ func (x *Guest) String() string {
 func (*Guest) ProtoMessage() {}
 
 func (x *Guest) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[24]
+	mi := &file_logpb_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +3013,7 @@ func (x *Guest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guest.ProtoReflect.Descriptor instead.
 func (*Guest) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{24}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Guest) GetGuest() *signalpb.Guest {
@@ -2898,7 +3067,7 @@ type Exit struct {
 
 func (x *Exit) Reset() {
 	*x = Exit{}
-	mi := &file_logpb_entry_proto_msgTypes[25]
+	mi := &file_logpb_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2910,7 +3079,7 @@ func (x *Exit) String() string {
 func (*Exit) ProtoMessage() {}
 
 func (x *Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[25]
+	mi := &file_logpb_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2923,7 +3092,7 @@ func (x *Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exit.ProtoReflect.Descriptor instead.
 func (*Exit) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{25}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Exit) GetIdentity() string {
@@ -2968,7 +3137,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_logpb_entry_proto_msgTypes[26]
+	mi := &file_logpb_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3149,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[26]
+	mi := &file_logpb_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3162,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{26}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Keys) GetParticipant() uint32 {
@@ -3027,7 +3196,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_logpb_entry_proto_msgTypes[27]
+	mi := &file_logpb_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3039,7 +3208,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[27]
+	mi := &file_logpb_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3052,7 +3221,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{27}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Checkpoint) GetProgress() []*Progress {
@@ -3084,7 +3253,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_logpb_entry_proto_msgTypes[28]
+	mi := &file_logpb_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3096,7 +3265,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[28]
+	mi := &file_logpb_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3109,7 +3278,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{28}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Progress) GetParticipant() uint32 {
@@ -3199,7 +3368,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_logpb_entry_proto_msgTypes[29]
+	mi := &file_logpb_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3211,7 +3380,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[29]
+	mi := &file_logpb_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3224,7 +3393,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{29}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Slot) GetNumber() uint32 {
@@ -3345,7 +3514,7 @@ type Mapping struct {
 
 func (x *Mapping) Reset() {
 	*x = Mapping{}
-	mi := &file_logpb_entry_proto_msgTypes[30]
+	mi := &file_logpb_entry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3357,7 +3526,7 @@ func (x *Mapping) String() string {
 func (*Mapping) ProtoMessage() {}
 
 func (x *Mapping) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[30]
+	mi := &file_logpb_entry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3370,7 +3539,7 @@ func (x *Mapping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mapping.ProtoReflect.Descriptor instead.
 func (*Mapping) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{30}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Mapping) GetTrack() uint32 {
@@ -3443,7 +3612,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_logpb_entry_proto_msgTypes[31]
+	mi := &file_logpb_entry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3455,7 +3624,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[31]
+	mi := &file_logpb_entry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3468,7 +3637,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{31}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Block) GetFloor() uint64 {
@@ -3531,7 +3700,7 @@ type Inbound struct {
 
 func (x *Inbound) Reset() {
 	*x = Inbound{}
-	mi := &file_logpb_entry_proto_msgTypes[32]
+	mi := &file_logpb_entry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3543,7 +3712,7 @@ func (x *Inbound) String() string {
 func (*Inbound) ProtoMessage() {}
 
 func (x *Inbound) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[32]
+	mi := &file_logpb_entry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3556,7 +3725,7 @@ func (x *Inbound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inbound.ProtoReflect.Descriptor instead.
 func (*Inbound) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{32}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Inbound) GetSsrc() uint32 {
@@ -3760,6 +3929,8 @@ type State struct {
 	Temporary bool `protobuf:"varint,122,opt,name=temporary,proto3" json:"temporary,omitempty"`
 	// Oldest first. From version 5.
 	Recordings []*Recording `protobuf:"bytes,160,rep,name=recordings,proto3" json:"recordings,omitempty"`
+	// From version 6.
+	Agents *Agents `protobuf:"bytes,162,opt,name=agents,proto3" json:"agents,omitempty"`
 	// Oldest first. From version 5.
 	Passes []*KeptPass `protobuf:"bytes,180,rep,name=passes,proto3" json:"passes,omitempty"`
 	// Those of the meeting's last visible stays, and of its last guests, oldest first.
@@ -3775,7 +3946,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_logpb_entry_proto_msgTypes[33]
+	mi := &file_logpb_entry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3787,7 +3958,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[33]
+	mi := &file_logpb_entry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3800,7 +3971,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{33}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *State) GetInvitations() []*Invitation {
@@ -4118,6 +4289,13 @@ func (x *State) GetRecordings() []*Recording {
 	return nil
 }
 
+func (x *State) GetAgents() *Agents {
+	if x != nil {
+		return x.Agents
+	}
+	return nil
+}
+
 func (x *State) GetPasses() []*KeptPass {
 	if x != nil {
 		return x.Passes
@@ -4164,7 +4342,7 @@ type Tenure struct {
 
 func (x *Tenure) Reset() {
 	*x = Tenure{}
-	mi := &file_logpb_entry_proto_msgTypes[34]
+	mi := &file_logpb_entry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4176,7 +4354,7 @@ func (x *Tenure) String() string {
 func (*Tenure) ProtoMessage() {}
 
 func (x *Tenure) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[34]
+	mi := &file_logpb_entry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4189,7 +4367,7 @@ func (x *Tenure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
 func (*Tenure) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{34}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Tenure) GetEpoch() uint64 {
@@ -4223,7 +4401,7 @@ type Predecessor struct {
 
 func (x *Predecessor) Reset() {
 	*x = Predecessor{}
-	mi := &file_logpb_entry_proto_msgTypes[35]
+	mi := &file_logpb_entry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4235,7 +4413,7 @@ func (x *Predecessor) String() string {
 func (*Predecessor) ProtoMessage() {}
 
 func (x *Predecessor) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[35]
+	mi := &file_logpb_entry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4248,7 +4426,7 @@ func (x *Predecessor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Predecessor.ProtoReflect.Descriptor instead.
 func (*Predecessor) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{35}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Predecessor) GetWorker() *Worker {
@@ -4297,7 +4475,7 @@ type Break struct {
 
 func (x *Break) Reset() {
 	*x = Break{}
-	mi := &file_logpb_entry_proto_msgTypes[36]
+	mi := &file_logpb_entry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4309,7 +4487,7 @@ func (x *Break) String() string {
 func (*Break) ProtoMessage() {}
 
 func (x *Break) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[36]
+	mi := &file_logpb_entry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4322,7 +4500,7 @@ func (x *Break) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Break.ProtoReflect.Descriptor instead.
 func (*Break) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{36}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Break) GetEpoch() uint64 {
@@ -4385,7 +4563,7 @@ type Former struct {
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_logpb_entry_proto_msgTypes[37]
+	mi := &file_logpb_entry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4397,7 +4575,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[37]
+	mi := &file_logpb_entry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4410,7 +4588,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{37}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Former) GetIdentity() string {
@@ -4587,7 +4765,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_logpb_entry_proto_msgTypes[38]
+	mi := &file_logpb_entry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4599,7 +4777,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[38]
+	mi := &file_logpb_entry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4612,7 +4790,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{38}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Removal) GetIdentity() string {
@@ -4666,7 +4844,7 @@ type Removals struct {
 
 func (x *Removals) Reset() {
 	*x = Removals{}
-	mi := &file_logpb_entry_proto_msgTypes[39]
+	mi := &file_logpb_entry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4678,7 +4856,7 @@ func (x *Removals) String() string {
 func (*Removals) ProtoMessage() {}
 
 func (x *Removals) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[39]
+	mi := &file_logpb_entry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4691,7 +4869,7 @@ func (x *Removals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removals.ProtoReflect.Descriptor instead.
 func (*Removals) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{39}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Removals) GetRemovals() []*Removal {
@@ -4717,7 +4895,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_logpb_entry_proto_msgTypes[40]
+	mi := &file_logpb_entry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4729,7 +4907,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[40]
+	mi := &file_logpb_entry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4742,7 +4920,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{40}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Command) GetId() uint64 {
@@ -4842,7 +5020,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_logpb_entry_proto_msgTypes[41]
+	mi := &file_logpb_entry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4854,7 +5032,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[41]
+	mi := &file_logpb_entry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4867,7 +5045,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{41}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Member) GetRejoinedAs() *signalpb.Participant {
@@ -5084,7 +5262,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xd9\x0f\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13adminpb/agent.proto\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\x89\x10\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -5110,6 +5288,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\rplaces_lapsed\x18R \x01(\bH\x00R\fplacesLapsed\x124\n" +
 	"\trecovered\x18\x8c\x01 \x01(\v2\x13.lantern.log.FormerH\x00R\trecovered\x127\n" +
 	"\trecording\x18\xa0\x01 \x01(\v2\x16.lantern.log.RecordingH\x00R\trecording\x12.\n" +
+	"\x06agents\x18\xa2\x01 \x01(\v2\x13.lantern.log.AgentsH\x00R\x06agents\x12.\n" +
 	"\x06moving\x18\xb4\x01 \x01(\v2\x13.lantern.log.MovingH\x00R\x06moving\x121\n" +
 	"\atallies\x18\x9a\x03 \x01(\v2\x14.lantern.log.TalliesH\x00R\atallies\x12-\n" +
 	"\x11lapsed_through_us\x18\xe6\x01 \x01(\x03H\x00R\x0flapsedThroughUs\x12\x1a\n" +
@@ -5238,7 +5417,21 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"same_state\x18\x06 \x01(\bR\tsameState\x12\x1d\n" +
 	"\n" +
 	"changed_us\x18\a \x01(\x03R\tchangedUs\x12'\n" +
-	"\x0freport_sequence\x18\b \x01(\x04R\x0ereportSequence\"\xab\x01\n" +
+	"\x0freport_sequence\x18\b \x01(\x04R\x0ereportSequence\"\x97\x01\n" +
+	"\x06Agents\x127\n" +
+	"\n" +
+	"dispatches\x18\x01 \x03(\v2\x17.lantern.admin.DispatchR\n" +
+	"dispatches\x12$\n" +
+	"\x04jobs\x18\x02 \x03(\v2\x10.lantern.log.JobR\x04jobs\x12\x14\n" +
+	"\x05begun\x18\x03 \x01(\bR\x05begun\x12\x18\n" +
+	"\adeleted\x18\x04 \x03(\tR\adeleted\"\xa5\x01\n" +
+	"\x03Job\x12(\n" +
+	"\x05shown\x18\x01 \x01(\v2\x12.lantern.admin.JobR\x05shown\x12\x1a\n" +
+	"\bdispatch\x18\x02 \x01(\tR\bdispatch\x12\x16\n" +
+	"\x06holder\x18\x03 \x01(\x06R\x06holder\x12!\n" +
+	"\fsubject_stay\x18\x04 \x01(\rR\vsubjectStay\x12\x1d\n" +
+	"\n" +
+	"has_joined\x18\x05 \x01(\bR\thasJoined\"\xab\x01\n" +
 	"\x05Saved\x12\x1a\n" +
 	"\bmetadata\x18\x01 \x01(\tR\bmetadata\x12.\n" +
 	"\x06policy\x18\x02 \x01(\v2\x16.lantern.signal.PolicyR\x06policy\x12#\n" +
@@ -5431,7 +5624,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"stopped_us\x18# \x01(\x03R\tstoppedUs\x12\x1f\n" +
 	"\vfirst_index\x18$ \x01(\x04R\n" +
 	"firstIndex\x12&\n" +
-	"\x0fclock_offset_us\x18% \x01(\x03R\rclockOffsetUs\"\x84\x10\n" +
+	"\x0fclock_offset_us\x18% \x01(\x03R\rclockOffsetUs\"\xb2\x10\n" +
 	"\x05State\x12:\n" +
 	"\vinvitations\x18\xbc\x05 \x03(\v2\x17.lantern.log.InvitationR\vinvitations\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
@@ -5484,7 +5677,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\ttemporary\x18z \x01(\bR\ttemporary\x127\n" +
 	"\n" +
 	"recordings\x18\xa0\x01 \x03(\v2\x16.lantern.log.RecordingR\n" +
-	"recordings\x12.\n" +
+	"recordings\x12,\n" +
+	"\x06agents\x18\xa2\x01 \x01(\v2\x13.lantern.log.AgentsR\x06agents\x12.\n" +
 	"\x06passes\x18\xb4\x01 \x03(\v2\x15.lantern.log.KeptPassR\x06passes\x121\n" +
 	"\n" +
 	"stay_exits\x18\xe6\x01 \x03(\v2\x11.lantern.log.ExitR\tstayExits\x123\n" +
@@ -5617,7 +5811,7 @@ func file_logpb_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_logpb_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_logpb_entry_proto_goTypes = []any{
 	(Invitation_Fate)(0),          // 0: lantern.log.Invitation.Fate
 	(*Entry)(nil),                 // 1: lantern.log.Entry
@@ -5631,175 +5825,184 @@ var file_logpb_entry_proto_goTypes = []any{
 	(*Usage)(nil),                 // 9: lantern.log.Usage
 	(*Scene)(nil),                 // 10: lantern.log.Scene
 	(*Recording)(nil),             // 11: lantern.log.Recording
-	(*Saved)(nil),                 // 12: lantern.log.Saved
-	(*Timeline)(nil),              // 13: lantern.log.Timeline
-	(*Moment)(nil),                // 14: lantern.log.Moment
-	(*Saving)(nil),                // 15: lantern.log.Saving
-	(*Stay)(nil),                  // 16: lantern.log.Stay
-	(*Arrivals)(nil),              // 17: lantern.log.Arrivals
-	(*Presence)(nil),              // 18: lantern.log.Presence
-	(*Absence)(nil),               // 19: lantern.log.Absence
-	(*Settings)(nil),              // 20: lantern.log.Settings
-	(*Credentials)(nil),           // 21: lantern.log.Credentials
-	(*Override)(nil),              // 22: lantern.log.Override
-	(*Superseded)(nil),            // 23: lantern.log.Superseded
-	(*Ruling)(nil),                // 24: lantern.log.Ruling
-	(*Guest)(nil),                 // 25: lantern.log.Guest
-	(*Exit)(nil),                  // 26: lantern.log.Exit
-	(*Keys)(nil),                  // 27: lantern.log.Keys
-	(*Checkpoint)(nil),            // 28: lantern.log.Checkpoint
-	(*Progress)(nil),              // 29: lantern.log.Progress
-	(*Slot)(nil),                  // 30: lantern.log.Slot
-	(*Mapping)(nil),               // 31: lantern.log.Mapping
-	(*Block)(nil),                 // 32: lantern.log.Block
-	(*Inbound)(nil),               // 33: lantern.log.Inbound
-	(*State)(nil),                 // 34: lantern.log.State
-	(*Tenure)(nil),                // 35: lantern.log.Tenure
-	(*Predecessor)(nil),           // 36: lantern.log.Predecessor
-	(*Break)(nil),                 // 37: lantern.log.Break
-	(*Former)(nil),                // 38: lantern.log.Former
-	(*Removal)(nil),               // 39: lantern.log.Removal
-	(*Removals)(nil),              // 40: lantern.log.Removals
-	(*Command)(nil),               // 41: lantern.log.Command
-	(*Member)(nil),                // 42: lantern.log.Member
-	nil,                           // 43: lantern.log.Override.SetUsEntry
-	nil,                           // 44: lantern.log.Superseded.GivenUsEntry
-	nil,                           // 45: lantern.log.Former.AdminAttributesEntry
-	nil,                           // 46: lantern.log.Former.RulingsEntry
-	nil,                           // 47: lantern.log.Member.RulingsEntry
-	(*signalpb.Event)(nil),        // 48: lantern.signal.Event
-	(*signalpb.Transport)(nil),    // 49: lantern.signal.Transport
-	(*signalpb.Summary)(nil),      // 50: lantern.signal.Summary
-	(*signalpb.Participant)(nil),  // 51: lantern.signal.Participant
-	(*signalpb.Grants)(nil),       // 52: lantern.signal.Grants
-	(*signalpb.Freezes)(nil),      // 53: lantern.signal.Freezes
-	(*signalpb.Roster)(nil),       // 54: lantern.signal.Roster
-	(*adminpb.Recording)(nil),     // 55: lantern.admin.Recording
-	(*signalpb.Policy)(nil),       // 56: lantern.signal.Policy
-	(*signalpb.GrantsChange)(nil), // 57: lantern.signal.GrantsChange
-	(*signalpb.Guest)(nil),        // 58: lantern.signal.Guest
-	(*signalpb.Track)(nil),        // 59: lantern.signal.Track
-	(signalpb.End_Reason)(0),      // 60: lantern.signal.End.Reason
-	(*Worker)(nil),                // 61: lantern.log.Worker
-	(signalpb.Source)(0),          // 62: lantern.signal.Source
-	(*signalpb.Subscription)(nil), // 63: lantern.signal.Subscription
-	(signalpb.SlotKind)(0),        // 64: lantern.signal.SlotKind
+	(*Agents)(nil),                // 12: lantern.log.Agents
+	(*Job)(nil),                   // 13: lantern.log.Job
+	(*Saved)(nil),                 // 14: lantern.log.Saved
+	(*Timeline)(nil),              // 15: lantern.log.Timeline
+	(*Moment)(nil),                // 16: lantern.log.Moment
+	(*Saving)(nil),                // 17: lantern.log.Saving
+	(*Stay)(nil),                  // 18: lantern.log.Stay
+	(*Arrivals)(nil),              // 19: lantern.log.Arrivals
+	(*Presence)(nil),              // 20: lantern.log.Presence
+	(*Absence)(nil),               // 21: lantern.log.Absence
+	(*Settings)(nil),              // 22: lantern.log.Settings
+	(*Credentials)(nil),           // 23: lantern.log.Credentials
+	(*Override)(nil),              // 24: lantern.log.Override
+	(*Superseded)(nil),            // 25: lantern.log.Superseded
+	(*Ruling)(nil),                // 26: lantern.log.Ruling
+	(*Guest)(nil),                 // 27: lantern.log.Guest
+	(*Exit)(nil),                  // 28: lantern.log.Exit
+	(*Keys)(nil),                  // 29: lantern.log.Keys
+	(*Checkpoint)(nil),            // 30: lantern.log.Checkpoint
+	(*Progress)(nil),              // 31: lantern.log.Progress
+	(*Slot)(nil),                  // 32: lantern.log.Slot
+	(*Mapping)(nil),               // 33: lantern.log.Mapping
+	(*Block)(nil),                 // 34: lantern.log.Block
+	(*Inbound)(nil),               // 35: lantern.log.Inbound
+	(*State)(nil),                 // 36: lantern.log.State
+	(*Tenure)(nil),                // 37: lantern.log.Tenure
+	(*Predecessor)(nil),           // 38: lantern.log.Predecessor
+	(*Break)(nil),                 // 39: lantern.log.Break
+	(*Former)(nil),                // 40: lantern.log.Former
+	(*Removal)(nil),               // 41: lantern.log.Removal
+	(*Removals)(nil),              // 42: lantern.log.Removals
+	(*Command)(nil),               // 43: lantern.log.Command
+	(*Member)(nil),                // 44: lantern.log.Member
+	nil,                           // 45: lantern.log.Override.SetUsEntry
+	nil,                           // 46: lantern.log.Superseded.GivenUsEntry
+	nil,                           // 47: lantern.log.Former.AdminAttributesEntry
+	nil,                           // 48: lantern.log.Former.RulingsEntry
+	nil,                           // 49: lantern.log.Member.RulingsEntry
+	(*signalpb.Event)(nil),        // 50: lantern.signal.Event
+	(*signalpb.Transport)(nil),    // 51: lantern.signal.Transport
+	(*signalpb.Summary)(nil),      // 52: lantern.signal.Summary
+	(*signalpb.Participant)(nil),  // 53: lantern.signal.Participant
+	(*signalpb.Grants)(nil),       // 54: lantern.signal.Grants
+	(*signalpb.Freezes)(nil),      // 55: lantern.signal.Freezes
+	(*signalpb.Roster)(nil),       // 56: lantern.signal.Roster
+	(*adminpb.Recording)(nil),     // 57: lantern.admin.Recording
+	(*adminpb.Dispatch)(nil),      // 58: lantern.admin.Dispatch
+	(*adminpb.Job)(nil),           // 59: lantern.admin.Job
+	(*signalpb.Policy)(nil),       // 60: lantern.signal.Policy
+	(*signalpb.GrantsChange)(nil), // 61: lantern.signal.GrantsChange
+	(*signalpb.Guest)(nil),        // 62: lantern.signal.Guest
+	(*signalpb.Track)(nil),        // 63: lantern.signal.Track
+	(signalpb.End_Reason)(0),      // 64: lantern.signal.End.Reason
+	(*Worker)(nil),                // 65: lantern.log.Worker
+	(signalpb.Source)(0),          // 66: lantern.signal.Source
+	(*signalpb.Subscription)(nil), // 67: lantern.signal.Subscription
+	(signalpb.SlotKind)(0),        // 68: lantern.signal.SlotKind
 }
 var file_logpb_entry_proto_depIdxs = []int32{
-	48,  // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
-	20,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
-	21,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
-	49,  // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
-	27,  // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
-	28,  // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
-	18,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
-	22,  // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
-	25,  // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
-	38,  // 9: lantern.log.Entry.recovered:type_name -> lantern.log.Former
+	50,  // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
+	22,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
+	23,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
+	51,  // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
+	29,  // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
+	30,  // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
+	20,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
+	24,  // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
+	27,  // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
+	40,  // 9: lantern.log.Entry.recovered:type_name -> lantern.log.Former
 	11,  // 10: lantern.log.Entry.recording:type_name -> lantern.log.Recording
-	2,   // 11: lantern.log.Entry.moving:type_name -> lantern.log.Moving
-	7,   // 12: lantern.log.Entry.tallies:type_name -> lantern.log.Tallies
-	40,  // 13: lantern.log.Entry.restored:type_name -> lantern.log.Removals
-	6,   // 14: lantern.log.Entry.invited:type_name -> lantern.log.Invitations
-	50,  // 15: lantern.log.Entry.summaries:type_name -> lantern.signal.Summary
-	38,  // 16: lantern.log.Entry.brought:type_name -> lantern.log.Former
-	51,  // 17: lantern.log.Entry.rejoined_as:type_name -> lantern.signal.Participant
-	51,  // 18: lantern.log.Entry.sender:type_name -> lantern.signal.Participant
-	16,  // 19: lantern.log.Entry.stays:type_name -> lantern.log.Stay
-	15,  // 20: lantern.log.Entry.saving:type_name -> lantern.log.Saving
-	10,  // 21: lantern.log.Entry.scene:type_name -> lantern.log.Scene
-	22,  // 22: lantern.log.Moving.override:type_name -> lantern.log.Override
-	51,  // 23: lantern.log.Pass.participant:type_name -> lantern.signal.Participant
-	52,  // 24: lantern.log.Pass.grants:type_name -> lantern.signal.Grants
-	38,  // 25: lantern.log.Pass.decided:type_name -> lantern.log.Former
-	3,   // 26: lantern.log.KeptPass.pass:type_name -> lantern.log.Pass
-	0,   // 27: lantern.log.Invitation.fate:type_name -> lantern.log.Invitation.Fate
-	5,   // 28: lantern.log.Invitations.invitations:type_name -> lantern.log.Invitation
-	8,   // 29: lantern.log.Tallies.tallies:type_name -> lantern.log.Tally
-	53,  // 30: lantern.log.Tally.freezes:type_name -> lantern.signal.Freezes
-	9,   // 31: lantern.log.Tally.usage:type_name -> lantern.log.Usage
-	54,  // 32: lantern.log.Scene.roster:type_name -> lantern.signal.Roster
-	55,  // 33: lantern.log.Recording.shown:type_name -> lantern.admin.Recording
-	56,  // 34: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
-	13,  // 35: lantern.log.Saved.timeline:type_name -> lantern.log.Timeline
-	14,  // 36: lantern.log.Timeline.started:type_name -> lantern.log.Moment
-	14,  // 37: lantern.log.Timeline.detached:type_name -> lantern.log.Moment
-	14,  // 38: lantern.log.Timeline.ended:type_name -> lantern.log.Moment
-	14,  // 39: lantern.log.Timeline.configured:type_name -> lantern.log.Moment
-	12,  // 40: lantern.log.Saving.saved:type_name -> lantern.log.Saved
-	52,  // 41: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
-	19,  // 42: lantern.log.Presence.absences:type_name -> lantern.log.Absence
-	52,  // 43: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
-	49,  // 44: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
-	22,  // 45: lantern.log.Credentials.override:type_name -> lantern.log.Override
-	52,  // 46: lantern.log.Override.signed:type_name -> lantern.signal.Grants
-	57,  // 47: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
-	52,  // 48: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
-	23,  // 49: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
-	43,  // 50: lantern.log.Override.set_us:type_name -> lantern.log.Override.SetUsEntry
-	57,  // 51: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
-	52,  // 52: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
-	44,  // 53: lantern.log.Superseded.given_us:type_name -> lantern.log.Superseded.GivenUsEntry
-	58,  // 54: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
-	52,  // 55: lantern.log.Guest.grants:type_name -> lantern.signal.Grants
-	29,  // 56: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
-	30,  // 57: lantern.log.Progress.slots:type_name -> lantern.log.Slot
-	33,  // 58: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
-	32,  // 59: lantern.log.Slot.media:type_name -> lantern.log.Block
-	32,  // 60: lantern.log.Slot.rtx:type_name -> lantern.log.Block
-	32,  // 61: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
-	31,  // 62: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
-	5,   // 63: lantern.log.State.invitations:type_name -> lantern.log.Invitation
-	20,  // 64: lantern.log.State.settings:type_name -> lantern.log.Settings
-	42,  // 65: lantern.log.State.members:type_name -> lantern.log.Member
-	59,  // 66: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	41,  // 67: lantern.log.State.commands:type_name -> lantern.log.Command
-	60,  // 68: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
-	39,  // 69: lantern.log.State.removals:type_name -> lantern.log.Removal
-	38,  // 70: lantern.log.State.formers:type_name -> lantern.log.Former
-	56,  // 71: lantern.log.State.policy:type_name -> lantern.signal.Policy
-	25,  // 72: lantern.log.State.guests:type_name -> lantern.log.Guest
-	17,  // 73: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
-	37,  // 74: lantern.log.State.breaks:type_name -> lantern.log.Break
-	38,  // 75: lantern.log.State.decided:type_name -> lantern.log.Former
-	58,  // 76: lantern.log.State.returning:type_name -> lantern.signal.Guest
-	36,  // 77: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
-	38,  // 78: lantern.log.State.sleepers:type_name -> lantern.log.Former
-	35,  // 79: lantern.log.State.tenures:type_name -> lantern.log.Tenure
-	38,  // 80: lantern.log.State.continued:type_name -> lantern.log.Former
-	12,  // 81: lantern.log.State.saved:type_name -> lantern.log.Saved
-	11,  // 82: lantern.log.State.recordings:type_name -> lantern.log.Recording
-	4,   // 83: lantern.log.State.passes:type_name -> lantern.log.KeptPass
-	26,  // 84: lantern.log.State.stay_exits:type_name -> lantern.log.Exit
-	26,  // 85: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
-	13,  // 86: lantern.log.State.timeline:type_name -> lantern.log.Timeline
-	61,  // 87: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
-	45,  // 88: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
-	22,  // 89: lantern.log.Former.override:type_name -> lantern.log.Override
-	62,  // 90: lantern.log.Former.silenced:type_name -> lantern.signal.Source
-	52,  // 91: lantern.log.Former.grants:type_name -> lantern.signal.Grants
-	51,  // 92: lantern.log.Former.rejoined_as:type_name -> lantern.signal.Participant
-	46,  // 93: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
-	39,  // 94: lantern.log.Removals.removals:type_name -> lantern.log.Removal
-	48,  // 95: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	51,  // 96: lantern.log.Member.rejoined_as:type_name -> lantern.signal.Participant
-	51,  // 97: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	21,  // 98: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	63,  // 99: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	29,  // 100: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	22,  // 101: lantern.log.Member.override:type_name -> lantern.log.Override
-	62,  // 102: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	62,  // 103: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	64,  // 104: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
-	8,   // 105: lantern.log.Member.tally:type_name -> lantern.log.Tally
-	47,  // 106: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
-	24,  // 107: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
-	24,  // 108: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
-	109, // [109:109] is the sub-list for method output_type
-	109, // [109:109] is the sub-list for method input_type
-	109, // [109:109] is the sub-list for extension type_name
-	109, // [109:109] is the sub-list for extension extendee
-	0,   // [0:109] is the sub-list for field type_name
+	12,  // 11: lantern.log.Entry.agents:type_name -> lantern.log.Agents
+	2,   // 12: lantern.log.Entry.moving:type_name -> lantern.log.Moving
+	7,   // 13: lantern.log.Entry.tallies:type_name -> lantern.log.Tallies
+	42,  // 14: lantern.log.Entry.restored:type_name -> lantern.log.Removals
+	6,   // 15: lantern.log.Entry.invited:type_name -> lantern.log.Invitations
+	52,  // 16: lantern.log.Entry.summaries:type_name -> lantern.signal.Summary
+	40,  // 17: lantern.log.Entry.brought:type_name -> lantern.log.Former
+	53,  // 18: lantern.log.Entry.rejoined_as:type_name -> lantern.signal.Participant
+	53,  // 19: lantern.log.Entry.sender:type_name -> lantern.signal.Participant
+	18,  // 20: lantern.log.Entry.stays:type_name -> lantern.log.Stay
+	17,  // 21: lantern.log.Entry.saving:type_name -> lantern.log.Saving
+	10,  // 22: lantern.log.Entry.scene:type_name -> lantern.log.Scene
+	24,  // 23: lantern.log.Moving.override:type_name -> lantern.log.Override
+	53,  // 24: lantern.log.Pass.participant:type_name -> lantern.signal.Participant
+	54,  // 25: lantern.log.Pass.grants:type_name -> lantern.signal.Grants
+	40,  // 26: lantern.log.Pass.decided:type_name -> lantern.log.Former
+	3,   // 27: lantern.log.KeptPass.pass:type_name -> lantern.log.Pass
+	0,   // 28: lantern.log.Invitation.fate:type_name -> lantern.log.Invitation.Fate
+	5,   // 29: lantern.log.Invitations.invitations:type_name -> lantern.log.Invitation
+	8,   // 30: lantern.log.Tallies.tallies:type_name -> lantern.log.Tally
+	55,  // 31: lantern.log.Tally.freezes:type_name -> lantern.signal.Freezes
+	9,   // 32: lantern.log.Tally.usage:type_name -> lantern.log.Usage
+	56,  // 33: lantern.log.Scene.roster:type_name -> lantern.signal.Roster
+	57,  // 34: lantern.log.Recording.shown:type_name -> lantern.admin.Recording
+	58,  // 35: lantern.log.Agents.dispatches:type_name -> lantern.admin.Dispatch
+	13,  // 36: lantern.log.Agents.jobs:type_name -> lantern.log.Job
+	59,  // 37: lantern.log.Job.shown:type_name -> lantern.admin.Job
+	60,  // 38: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
+	15,  // 39: lantern.log.Saved.timeline:type_name -> lantern.log.Timeline
+	16,  // 40: lantern.log.Timeline.started:type_name -> lantern.log.Moment
+	16,  // 41: lantern.log.Timeline.detached:type_name -> lantern.log.Moment
+	16,  // 42: lantern.log.Timeline.ended:type_name -> lantern.log.Moment
+	16,  // 43: lantern.log.Timeline.configured:type_name -> lantern.log.Moment
+	14,  // 44: lantern.log.Saving.saved:type_name -> lantern.log.Saved
+	54,  // 45: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
+	21,  // 46: lantern.log.Presence.absences:type_name -> lantern.log.Absence
+	54,  // 47: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
+	51,  // 48: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
+	24,  // 49: lantern.log.Credentials.override:type_name -> lantern.log.Override
+	54,  // 50: lantern.log.Override.signed:type_name -> lantern.signal.Grants
+	61,  // 51: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
+	54,  // 52: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
+	25,  // 53: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
+	45,  // 54: lantern.log.Override.set_us:type_name -> lantern.log.Override.SetUsEntry
+	61,  // 55: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
+	54,  // 56: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
+	46,  // 57: lantern.log.Superseded.given_us:type_name -> lantern.log.Superseded.GivenUsEntry
+	62,  // 58: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
+	54,  // 59: lantern.log.Guest.grants:type_name -> lantern.signal.Grants
+	31,  // 60: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
+	32,  // 61: lantern.log.Progress.slots:type_name -> lantern.log.Slot
+	35,  // 62: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
+	34,  // 63: lantern.log.Slot.media:type_name -> lantern.log.Block
+	34,  // 64: lantern.log.Slot.rtx:type_name -> lantern.log.Block
+	34,  // 65: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
+	33,  // 66: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
+	5,   // 67: lantern.log.State.invitations:type_name -> lantern.log.Invitation
+	22,  // 68: lantern.log.State.settings:type_name -> lantern.log.Settings
+	44,  // 69: lantern.log.State.members:type_name -> lantern.log.Member
+	63,  // 70: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	43,  // 71: lantern.log.State.commands:type_name -> lantern.log.Command
+	64,  // 72: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	41,  // 73: lantern.log.State.removals:type_name -> lantern.log.Removal
+	40,  // 74: lantern.log.State.formers:type_name -> lantern.log.Former
+	60,  // 75: lantern.log.State.policy:type_name -> lantern.signal.Policy
+	27,  // 76: lantern.log.State.guests:type_name -> lantern.log.Guest
+	19,  // 77: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
+	39,  // 78: lantern.log.State.breaks:type_name -> lantern.log.Break
+	40,  // 79: lantern.log.State.decided:type_name -> lantern.log.Former
+	62,  // 80: lantern.log.State.returning:type_name -> lantern.signal.Guest
+	38,  // 81: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
+	40,  // 82: lantern.log.State.sleepers:type_name -> lantern.log.Former
+	37,  // 83: lantern.log.State.tenures:type_name -> lantern.log.Tenure
+	40,  // 84: lantern.log.State.continued:type_name -> lantern.log.Former
+	14,  // 85: lantern.log.State.saved:type_name -> lantern.log.Saved
+	11,  // 86: lantern.log.State.recordings:type_name -> lantern.log.Recording
+	12,  // 87: lantern.log.State.agents:type_name -> lantern.log.Agents
+	4,   // 88: lantern.log.State.passes:type_name -> lantern.log.KeptPass
+	28,  // 89: lantern.log.State.stay_exits:type_name -> lantern.log.Exit
+	28,  // 90: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
+	15,  // 91: lantern.log.State.timeline:type_name -> lantern.log.Timeline
+	65,  // 92: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
+	47,  // 93: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
+	24,  // 94: lantern.log.Former.override:type_name -> lantern.log.Override
+	66,  // 95: lantern.log.Former.silenced:type_name -> lantern.signal.Source
+	54,  // 96: lantern.log.Former.grants:type_name -> lantern.signal.Grants
+	53,  // 97: lantern.log.Former.rejoined_as:type_name -> lantern.signal.Participant
+	48,  // 98: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
+	41,  // 99: lantern.log.Removals.removals:type_name -> lantern.log.Removal
+	50,  // 100: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	53,  // 101: lantern.log.Member.rejoined_as:type_name -> lantern.signal.Participant
+	53,  // 102: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	23,  // 103: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	67,  // 104: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	31,  // 105: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	24,  // 106: lantern.log.Member.override:type_name -> lantern.log.Override
+	66,  // 107: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	66,  // 108: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	68,  // 109: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
+	8,   // 110: lantern.log.Member.tally:type_name -> lantern.log.Tally
+	49,  // 111: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
+	26,  // 112: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
+	26,  // 113: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
+	114, // [114:114] is the sub-list for method output_type
+	114, // [114:114] is the sub-list for method input_type
+	114, // [114:114] is the sub-list for extension type_name
+	114, // [114:114] is the sub-list for extension extendee
+	0,   // [0:114] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -5830,6 +6033,7 @@ func file_logpb_entry_proto_init() {
 		(*Entry_PlacesLapsed)(nil),
 		(*Entry_Recovered)(nil),
 		(*Entry_Recording)(nil),
+		(*Entry_Agents)(nil),
 		(*Entry_Moving)(nil),
 		(*Entry_Tallies)(nil),
 		(*Entry_LapsedThroughUs)(nil),
@@ -5838,14 +6042,14 @@ func file_logpb_entry_proto_init() {
 		(*Entry_Invited)(nil),
 		(*Entry_ExpectsMovers)(nil),
 	}
-	file_logpb_entry_proto_msgTypes[41].OneofWrappers = []any{}
+	file_logpb_entry_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_entry_proto_rawDesc), len(file_logpb_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   47,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

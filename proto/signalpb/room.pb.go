@@ -2037,6 +2037,8 @@ type Transport struct {
 	GatewayDtls bool `protobuf:"varint,170,opt,name=gateway_dtls,json=gatewayDtls,proto3" json:"gateway_dtls,omitempty"`
 	// With gateway_dtls: this hidden stay is another participant's second connection. It receives only while she may, and ends with hers.
 	ReceivesFor uint32 `protobuf:"varint,171,opt,name=receives_for,json=receivesFor,proto3" json:"receives_for,omitempty"`
+	// With gateway_dtls: the stay is a bot's, and this is the holder of its job. It needs room version 6.
+	Job uint64 `protobuf:"fixed64,172,opt,name=job,proto3" json:"job,omitempty"`
 	// The client joins with ServerMessage.pass when it is moved. Nobody else is moved.
 	FollowsMoves  bool `protobuf:"varint,180,opt,name=follows_moves,json=followsMoves,proto3" json:"follows_moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2286,6 +2288,13 @@ func (x *Transport) GetGatewayDtls() bool {
 func (x *Transport) GetReceivesFor() uint32 {
 	if x != nil {
 		return x.ReceivesFor
+	}
+	return 0
+}
+
+func (x *Transport) GetJob() uint64 {
+	if x != nil {
+		return x.Job
 	}
 	return 0
 }
@@ -4368,7 +4377,7 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x06height\x18\x03 \x01(\rR\x06height\x12\x18\n" +
 	"\abitrate\x18\x04 \x01(\rR\abitrate\x12\x12\n" +
 	"\x04ssrc\x18\x05 \x01(\rR\x04ssrc\x12\x19\n" +
-	"\brtx_ssrc\x18\x06 \x01(\rR\artxSsrc\"\xe1\n" +
+	"\brtx_ssrc\x18\x06 \x01(\rR\artxSsrc\"\xf4\n" +
 	"\n" +
 	"\tTransport\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x1f\n" +
@@ -4407,7 +4416,8 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x04view\x18! \x01(\v2\x14.lantern.signal.ViewR\x04view\x12\x18\n" +
 	"\arelayed\x18( \x01(\bR\arelayed\x12\"\n" +
 	"\fgateway_dtls\x18\xaa\x01 \x01(\bR\vgatewayDtls\x12\"\n" +
-	"\freceives_for\x18\xab\x01 \x01(\rR\vreceivesFor\x12$\n" +
+	"\freceives_for\x18\xab\x01 \x01(\rR\vreceivesFor\x12\x11\n" +
+	"\x03job\x18\xac\x01 \x01(\x06R\x03job\x12$\n" +
 	"\rfollows_moves\x18\xb4\x01 \x01(\bR\ffollowsMovesB\x0f\n" +
 	"\r_talker_slots\"\"\n" +
 	"\x04View\x12\x1a\n" +

@@ -2017,7 +2017,9 @@ type Report struct {
 	// The client's SDK, system and hardware, for its summary. At most 120 bytes.
 	Device string `protobuf:"bytes,600,opt,name=device,proto3" json:"device,omitempty"`
 	// Answers ServerMessage.flush.
-	Flushed       uint64 `protobuf:"varint,190,opt,name=flushed,proto3" json:"flushed,omitempty"`
+	Flushed uint64 `protobuf:"varint,190,opt,name=flushed,proto3" json:"flushed,omitempty"`
+	// From the gateway of an agent's bot: that has stopped answering. Any other report of its says that it is alive.
+	Unanswered    bool `protobuf:"varint,160,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2120,6 +2122,13 @@ func (x *Report) GetFlushed() uint64 {
 		return x.Flushed
 	}
 	return 0
+}
+
+func (x *Report) GetUnanswered() bool {
+	if x != nil {
+		return x.Unanswered
+	}
+	return false
 }
 
 // Checks is how a client's ICE checks of its present route fare. It holds until
@@ -3013,7 +3022,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x06checks\x18\x02 \x01(\v2\x16.lantern.signal.ChecksR\x06checks\"1\n" +
 	"\x05Reach\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04lost\x18\x02 \x01(\bR\x04lost\"\xc9\x02\n" +
+	"\x04lost\x18\x02 \x01(\bR\x04lost\"\xea\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06gap_ms\x18\x02 \x01(\rR\x05gapMs\x12\x12\n" +
@@ -3024,7 +3033,10 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\rwants_summary\x18\x9b\x03 \x01(\bR\fwantsSummary\x12%\n" +
 	"\x0ekeyframe_ssrcs\x18\x14 \x03(\rR\rkeyframeSsrcs\x12\x17\n" +
 	"\x06device\x18\xd8\x04 \x01(\tR\x06device\x12\x19\n" +
-	"\aflushed\x18\xbe\x01 \x01(\x04R\aflushed\"L\n" +
+	"\aflushed\x18\xbe\x01 \x01(\x04R\aflushed\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\xa0\x01 \x01(\bR\n" +
+	"unanswered\"L\n" +
 	"\x06Checks\x12\"\n" +
 	"\rround_trip_ms\x18\x01 \x01(\rR\vroundTripMs\x12\x1e\n" +
 	"\n" +

@@ -117,21 +117,29 @@ func (s *studio) stayed(g *guest) {
 	}
 }
 
+// total adds a metric up over its labels and some processes.
+func (s *studio) total(metric string, processes ...*cluster.Process) (sum float64) {
+	for _, p := range processes {
+		response, err := http.Get("http://" + p.Ops.String() + "/metrics")
+		s.check(err)
+		text, err := io.ReadAll(response.Body)
+		s.check(errors.Join(err, response.Body.Close()))
+		for l := range strings.Lines(string(text)) {
+			if words := strings.Fields(l); strings.HasPrefix(l, metric) {
+				value, _ := strconv.ParseFloat(words[len(words)-1], 64)
+				sum += value
+			}
+		}
+	}
+	return sum
+}
+
 // busiest returns the process of a role in which a metric is highest, after its growth over a moment if it is a total.
 func (s *studio) busiest(role cluster.Role, metric string) *cluster.Process {
 	values := map[*cluster.Process]float64{}
 	add := func(sign float64) {
 		for _, p := range s.cluster.Processes(role) {
-			response, err := http.Get("http://" + p.Ops.String() + "/metrics")
-			s.check(err)
-			text, err := io.ReadAll(response.Body)
-			s.check(errors.Join(err, response.Body.Close()))
-			for l := range strings.Lines(string(text)) {
-				if words := strings.Fields(l); strings.HasPrefix(l, metric) {
-					value, _ := strconv.ParseFloat(words[len(words)-1], 64)
-					values[p] += sign * value
-				}
-			}
+			values[p] += sign * s.total(metric, p)
 		}
 	}
 	if strings.HasSuffix(metric, "_total") {

@@ -56,6 +56,9 @@ var operations = map[string]struct {
 	"POST /v1/rooms/{room}/guests/{identity}/admit":             {"admitGuest", "Let a guest in from the waiting room", nil},
 	"POST /v1/rooms/{room}/guests/{identity}/deny":              {"denyGuest", "Turn a guest away", nil},
 
+	"POST /v1/rooms/{room}/dispatches":              {"createDispatch", "Send for an agent's bot", &adminpb.NewDispatch{}},
+	"DELETE /v1/rooms/{room}/dispatches/{dispatch}": {"deleteDispatch", "Delete a dispatch, and put its bots out", nil},
+
 	"POST /v1/rooms/{room}/recordings":                   {"startRecording", "Record the meeting, or stream it out", &adminpb.StartRecording{}},
 	"POST /v1/rooms/{room}/recordings/{recording}/stop":  {"stopRecording", "Stop a recording", nil},
 	"PUT /v1/rooms/{room}/recordings/{recording}/layout": {"setRecordingLayout", "Change a recording's layout", &adminpb.SetLayout{}},
@@ -69,6 +72,7 @@ var parameters = map[string]string{
 	"worker":    "The worker's name.",
 	"track":     "The track's id.",
 	"recording": "The recording's id.",
+	"dispatch":  "The dispatch's id.",
 	"life":      "Makes the call apply only to the meeting whose roster had this `life`.",
 	"page":      "The `next_page` of the previous answer.",
 	"include":   "`connections` adds each person's quality.",

@@ -142,6 +142,7 @@ func (c *roomCopy) refresh(read readFunc, now time.Duration) (*adminpb.Room, err
 		Participants: uint32(c.state.Size()), Roster: roster, Removed: c.state.Removed(), Guests: c.state.Guests(),
 		Saved: savedRoom(c.name, c.state.Saved()), Recordings: c.state.Recordings().Shown(), Started: timestamppb.New(time.Unix(0, int64(c.state.Started()))),
 	}
+	described.Dispatches = c.state.Agents().Shown()
 	for _, m := range c.state.Members() {
 		if room.Hidden(m.Participant) {
 			described.Hidden = append(described.Hidden, m.Participant)

@@ -39,16 +39,10 @@ func (c *call) startRecording() (*adminpb.Recording, error) {
 	if err := recording.Check(wish); err != nil {
 		return nil, refusal(signalpb.Error_CODE_INVALID, "%v", err)
 	}
-	if recording.HasOptions(wish) && !c.hasRecordingOptions() {
+	if recording.HasOptions(wish) && !c.roomHas(version.RecordingOptions) {
 		return nil, rejection(room.RecordingOptionsTooNew())
 	}
 	return c.changeRecording(&signalpb.Change{Kind: &signalpb.Change_StartRecording{StartRecording: wish}})
-}
-
-// hasRecordingOptions is false while the room's owner may be of the last release, which would ignore them.
-func (c *call) hasRecordingOptions() bool {
-	shard := c.Store.For(c.room)
-	return !c.Store.Available(shard) || c.Store.Version(shard) >= version.RecordingOptions
 }
 
 func (c *call) setRecordingLayout() (*adminpb.Recording, error) {
@@ -57,7 +51,7 @@ func (c *call) setRecordingLayout() (*adminpb.Recording, error) {
 	if err := c.decode(&m); err != nil {
 		return nil, err
 	}
-	if !c.hasRecordingOptions() {
+	if !c.roomHas(version.RecordingOptions) {
 		return nil, rejection(room.RecordingOptionsTooNew())
 	}
 	wish := &signalpb.RecordingLayout{Id: c.PathValue("recording"), Layout: m.GetLayout()}

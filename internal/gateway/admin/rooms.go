@@ -66,7 +66,11 @@ func (c *call) createRoom() (*adminpb.Room, error) {
 
 // open has the owner start a meeting and set its policy and metadata, in one decision.
 func (c *call) open(m *adminpb.CreateRoom) (*signalpb.Event, error) {
-	command := &clusterpb.Command{Create: true, ExpectedSize: m.ExpectedSize, Temporary: m.GetTemporary()}
+	dispatching, err := c.dispatching(m.GetDispatches()...)
+	if err != nil {
+		return nil, err
+	}
+	command := &clusterpb.Command{Create: true, ExpectedSize: m.ExpectedSize, Temporary: m.GetTemporary(), Dispatching: dispatching}
 	if m.GetPolicy() != nil {
 		command.Change, command.Metadata = &signalpb.Change{Kind: &signalpb.Change_Policy{Policy: m.GetPolicy()}}, m.Metadata
 	} else if m.Metadata != nil {

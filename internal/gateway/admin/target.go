@@ -14,7 +14,7 @@ import (
 const inQuery = "-"
 
 // wildcards has the name that follows each collection in a path.
-var wildcards = map[string]string{"rooms": "room", "participants": "identity", "removals": "identity", "guests": "identity", "workers": "worker", "recordings": "recording"}
+var wildcards = map[string]string{"rooms": "room", "participants": "identity", "removals": "identity", "guests": "identity", "workers": "worker", "recordings": "recording", "dispatches": "dispatch"}
 
 // Path returns a route from its segments, in which collections and names alternate.
 // A name that a proxy could misread goes in the query.

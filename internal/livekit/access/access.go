@@ -6,6 +6,7 @@ package access
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"slices"
 	"strings"
@@ -35,7 +36,8 @@ type Claims struct {
 		EmptyTimeout     uint32 `json:"emptyTimeout,omitempty"`
 		DepartureTimeout uint32 `json:"departureTimeout,omitempty"`
 		Metadata         string `json:"metadata,omitempty"`
-		Agents           []any  `json:"agents,omitempty"`
+		// Agents has the JSON of a livekitpb.RoomAgent for each.
+		Agents []json.RawMessage `json:"agents,omitempty"`
 	} `json:"roomConfig,omitzero"`
 	// RoomPrefix is that of the token's key. A token that a gateway renews under its own key keeps it.
 	RoomPrefix string `json:"lantern_room_prefix,omitempty"`
@@ -50,6 +52,8 @@ type Claims struct {
 	Viewers    []byte `json:"lantern_viewers,omitempty"`
 	// Pass takes the place of Stay for a client that has been moved.
 	Pass []byte `json:"lantern_pass,omitempty"`
+	// Job is in the token of a bot that has been dispatched, and is the holder of its job.
+	Job uint64 `json:"lantern_job,string,omitempty"`
 }
 
 // Stay is a participant of one meeting.
@@ -67,6 +71,8 @@ type Grants struct {
 	RoomList   bool `json:"roomList,omitempty"`
 	// RoomRecord is for the Egress service, in any room.
 	RoomRecord bool `json:"roomRecord,omitempty"`
+	// Agent lets an agent's server take jobs, in any room.
+	Agent bool `json:"agent,omitempty"`
 	// RoomAdmin, RoomJoin and the rest hold for Room alone.
 	Room      string `json:"room,omitempty"`
 	RoomAdmin bool   `json:"roomAdmin,omitempty"`
@@ -94,6 +100,18 @@ func (g Grants) Permission() *livekitpb.ParticipantPermission {
 		p.CanPublishSources = append(p.CanPublishSources, livekitpb.TrackSource(livekitpb.TrackSource_value[strings.ToUpper(source)]))
 	}
 	return p
+}
+
+// Joining is the inverse of Permission, for somebody who may join a room.
+func Joining(room string, p *livekitpb.ParticipantPermission) Grants {
+	g := Grants{
+		Room: room, RoomJoin: true, Hidden: p.GetHidden(), CanUpdateOwnMetadata: p.GetCanUpdateMetadata(),
+		CanPublish: new(p.GetCanPublish()), CanSubscribe: new(p.GetCanSubscribe()), CanPublishData: new(p.GetCanPublishData()),
+	}
+	for _, source := range p.GetCanPublishSources() {
+		g.CanPublishSources = append(g.CanPublishSources, strings.ToLower(source.String()))
+	}
+	return g
 }
 
 // Sign returns a token that holds claims, with the key as its issuer.

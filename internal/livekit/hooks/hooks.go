@@ -62,8 +62,7 @@ func (Format) Bodies(room string, event webhook.Event) (bodies [][]byte, err err
 func translate(name string, event webhook.Event) (hooks []*livekitpb.Hook) {
 	roster := event.Scene.GetRoster()
 	m := model.Meeting{Name: name, Life: roster.GetLife()}
-	room := model.Dated(m.Room(roster), time.UnixMicro(event.Scene.GetStartedUs()))
-	room.NumParticipants, room.NumPublishers = event.Scene.GetParticipants(), event.Scene.GetPublishers()
+	room := m.Scene(event.Scene)
 	if event.Event.GetGranted() != nil { // An app that uses only what LiveKit has gets only its events.
 		return nil
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/proto/livekitpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -66,6 +67,19 @@ func (m Meeting) Room(roster *signalpb.Roster) *livekitpb.Room {
 		MaxParticipants: policy.GetMaxParticipants(), EmptyTimeout: policy.GetArrivalTimeout(), DepartureTimeout: policy.GetEmptyTimeout(),
 		NumParticipants: uint32(len(roster.GetParticipants())), NumPublishers: uint32(len(publishers)), ActiveRecording: len(roster.GetRecordings()) > 0,
 	}
+}
+
+// Scene describes the meeting as its owner has.
+func (m Meeting) Scene(scene *logpb.Scene) *livekitpb.Room {
+	room := Dated(m.Room(scene.GetRoster()), time.UnixMicro(scene.GetStartedUs()))
+	room.NumParticipants, room.NumPublishers = scene.GetParticipants(), scene.GetPublishers()
+	return room
+}
+
+// Server names the oldest release of LiveKit's server that has all that is supported, since clients switch features by that.
+// From protocol 18 on, they would expect data channels that are open without a word.
+func Server() *livekitpb.Server {
+	return &livekitpb.Server{Version: "1.9.2", Protocol: 17, Note: "lantern"}
 }
 
 // Dated adds the time of its meeting's start to a room.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -27,7 +28,11 @@ func (c *call) createRoom(wish *livekitpb.NewRoom) (proto.Message, error) {
 	if err := twirp.Needs(c.Claims.Video.RoomCreate, "roomCreate"); err != nil {
 		return nil, err
 	}
-	return c.makeRoom(wish)
+	m, err := c.makeRoom(wish)
+	if err != nil {
+		return nil, err
+	}
+	return m.room(), nil
 }
 
 // Prepare starts a meeting with the settings of a token that may join it, unless the token has none or the meeting is running.
@@ -35,6 +40,13 @@ func Prepare(api http.Handler, r *http.Request, claims access.Claims) error {
 	settings := claims.RoomConfig
 	wish := &livekitpb.NewRoom{
 		MaxParticipants: settings.MaxParticipants, EmptyTimeout: settings.EmptyTimeout, DepartureTimeout: settings.DepartureTimeout, Metadata: settings.Metadata,
+	}
+	for _, text := range settings.Agents {
+		agent := new(livekitpb.RoomAgent)
+		if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(text, agent); err != nil {
+			return twirp.Refuse("invalid_argument", "the token's roomConfig.agents cannot be read: %v", err)
+		}
+		wish.Agents = append(wish.Agents, agent)
 	}
 	if proto.Size(wish) == 0 {
 		return nil
@@ -48,9 +60,9 @@ func Prepare(api http.Handler, r *http.Request, claims access.Claims) error {
 	return err
 }
 
-func (c *call) makeRoom(wish *livekitpb.NewRoom) (proto.Message, error) {
-	if wish.Egress != nil || len(wish.Agents) > 0 || wish.RoomPreset != "" {
-		return nil, twirp.Refuse("unimplemented", "lantern does not implement a room's egress, agents or preset")
+func (c *call) makeRoom(wish *livekitpb.NewRoom) (*meeting, error) {
+	if wish.Egress != nil || wish.RoomPreset != "" {
+		return nil, twirp.Refuse("unimplemented", "lantern does not implement a room's egress or preset")
 	}
 	policy, err := c.arrivalPolicy(wish)
 	if err != nil {
@@ -66,8 +78,11 @@ func (c *call) makeRoom(wish *livekitpb.NewRoom) (proto.Message, error) {
 	if wish.Metadata != "" {
 		settings.Metadata = &wish.Metadata
 	}
+	for _, agent := range wish.Agents {
+		settings.Dispatches = append(settings.Dispatches, model.NewDispatch(agent))
+	}
 	err = c.Ask(http.MethodPost, admin.Path("rooms"), settings, made)
-	return c.meetingOf(made).room(), err
+	return c.meetingOf(made), err
 }
 
 // arrivalPolicy gives the default timeout only to a room that has none.

@@ -32,12 +32,6 @@ const (
 	turnLength = 256
 )
 
-// about names the oldest release of LiveKit's server that has all that is supported, since clients switch features by that.
-// From protocol 18 on, they would expect data channels that are open without a word.
-func about() *livekitpb.Server {
-	return &livekitpb.Server{Version: "1.9.2", Protocol: 17, Note: "lantern"}
-}
-
 // call serves one client. Its goroutine hands each message to the part whose job that is, and then lets the parts catch up.
 type call struct {
 	*stay
@@ -146,7 +140,8 @@ func (c *call) finish() {
 	calls.Dec()
 	c.handover.linger(c.session)
 	for _, conn := range c.connections() {
-		conn.close(c.ending.moved || c.eviction.told && conn == c.up) // An evicted stay collects messages until her next one replaces it.
+		// An evicted stay collects messages until her next one replaces it.
+		conn.close(c.ending.moved || conn == c.up && (c.eviction.told || c.hello.isBot() && !c.left))
 	}
 	if c.socket != nil {
 		<-c.socket.flushed
@@ -186,6 +181,7 @@ func (c *call) catchUp() (next time.Time) {
 
 func (c *call) tick() {
 	c.absent++
+	c.checkBot()
 	for _, conn := range c.connections() {
 		// A page that is blocked, as by a dialog, cannot resume, though its browser carries the call on.
 		if answered := conn.tick(); answered && !c.left || c.socket != nil {

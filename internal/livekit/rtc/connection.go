@@ -175,6 +175,9 @@ func (c *connection) receive(datagram []byte) {
 			err = cmp.Or(c.channels.Receive(time.Now(), packet), err)
 		}
 		c.closed = err != nil
+		if len(packets) > 0 {
+			c.vouch()
+		}
 		if c.closed && !c.left {
 			c.lose(err)
 		}
@@ -203,7 +206,7 @@ func (c *connection) tick() (answered bool) {
 	}
 	if c.silence >= deadTicks && c.socket != nil {
 		c.end(rejoin(livekitpb.DisconnectReason_CONNECTION_TIMEOUT, "the client's data channels do not answer"))
-	} else if c.silence >= probeTicks || c.channels.Doubtful() {
+	} else if c.silence >= probeTicks || c.channels.Doubtful() || c.hello.isBot() {
 		c.channels.Probe()
 	}
 	return answered

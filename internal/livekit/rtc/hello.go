@@ -71,8 +71,6 @@ func (s *Server) readHello(r *http.Request) (*hello, error) {
 		return nil, refuse(signalpb.Error_CODE_UNAUTHENTICATED, "a token that joins needs an identity, a room and the grant roomJoin")
 	case model.IsReceiver(h.claims.Subject):
 		return nil, refuse(signalpb.Error_CODE_FORBIDDEN, "this identity is reserved")
-	case len(h.claims.RoomConfig.Agents) > 0:
-		return nil, refuse(signalpb.Error_CODE_INVALID, "unimplemented: a token's roomConfig cannot dispatch agents")
 	}
 	if h.Hello, err = parseHello(query); err != nil {
 		return nil, refuse(signalpb.Error_CODE_INVALID, "the URL's parameters cannot be read: %v", err)

@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwork/lantern/internal/gateway/delegate"
 	"github.com/lanternwork/lantern/internal/livekit/access"
 	"github.com/lanternwork/lantern/internal/livekit/model"
+	"github.com/lanternwork/lantern/internal/livekit/twirp"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/livekitpb"
@@ -42,11 +43,13 @@ func (s *Server) join(r *http.Request, h *hello) (*call, error) {
 	if err != nil {
 		return nil, refuse(signalpb.Error_CODE_INVALID, "%v", err)
 	}
-	if err := s.Prepare(r, h.claims); err != nil {
+	if err := s.Prepare(r, h.claims); twirp.Final(err) {
+		return nil, refuse(signalpb.Error_CODE_INVALID, "%v", err)
+	} else if err != nil {
 		return nil, err
 	}
 	join := &signalpb.Join{Transport: newTransport(!h.twoConnections), Pass: h.claims.Pass}
-	join.Transport.FollowsMoves = true
+	join.Transport.FollowsMoves, join.Transport.Job = !h.isBot(), h.claims.Job
 	if stay := h.claims.Stay; stay.Participant != 0 {
 		join.Previous = &signalpb.PreviousStay{Life: stay.Life, Participant: stay.Participant}
 	}
@@ -67,7 +70,11 @@ func (s *Server) join(r *http.Request, h *hello) (*call, error) {
 		transport := newTransport(true)
 		transport.ReceivesFor = main.First().GetParticipant()
 		if receiver, err = enter(hidden, &signalpb.Join{Transport: transport}); err != nil {
-			main.Leave()
+			if h.isBot() {
+				main.Close()
+			} else {
+				main.Leave()
+			}
 			return nil, err
 		}
 	}

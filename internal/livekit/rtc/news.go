@@ -135,7 +135,7 @@ func (n *news) noteChange(participant uint32) {
 func (n *news) noteDeparture(left *signalpb.Leave) {
 	reason := model.Reason(left.GetReason())
 	switch p := n.roster.Participant(left.GetParticipant()); {
-	case left.GetParticipant() == n.self.GetId() && left.GetReason() == signalpb.Leave_REASON_TIMED_OUT:
+	case left.GetParticipant() == n.self.GetId() && left.GetReason() == signalpb.Leave_REASON_TIMED_OUT && !n.hello.isBot(): // A bot has then lost its job.
 		n.end(rejoin(reason, "the room's owner had lost this gateway"))
 	case left.GetParticipant() == n.self.GetId() && left.GetReason() == signalpb.Leave_REASON_MOVED: // Her pass follows.
 	case left.GetParticipant() == n.self.GetId():

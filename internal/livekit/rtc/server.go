@@ -83,9 +83,6 @@ func (s *Server) Register(mux *http.ServeMux) {
 		mux.HandleFunc("GET "+path, answer(s.connect))
 		mux.HandleFunc("GET "+path+"/validate", answer(s.validate))
 	}
-	mux.HandleFunc("/agent", func(w http.ResponseWriter, _ *http.Request) {
-		http.Error(w, "unimplemented: lantern dispatches no agents. An agent can join a room with a token", http.StatusNotImplemented)
-	})
 }
 
 // answer lets any origin call, since no cookie counts here. A handler that returns an error has written nothing.

@@ -19,7 +19,7 @@ func (c *call) welcome(sock *socket) {
 	c.socket = sock
 	c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Joined{Joined: &livekitpb.Joined{
 		Room: c.news.room(), Self: c.news.describeSelf(), Others: c.news.describeOthers(), IceServers: c.up.iceServers(),
-		Server: about(), ServerVersion: about().GetVersion(), PingIntervalS: pingInterval, PingTimeoutS: pingTimeout,
+		Server: model.Server(), ServerVersion: model.Server().GetVersion(), PingIntervalS: pingInterval, PingTimeoutS: pingTimeout,
 		PublishCodecs: model.Codecs(), SubscriberPrimary: c.hello.twoConnections, FastPublish: true,
 	}}})
 	c.news.renewToken()
@@ -50,7 +50,7 @@ func (c *call) resume(sock *socket, h *hello) {
 		c.planEviction()
 	}
 	// A client that is told 0 drops all that it has held back. With 1 it loses at most its very first packet.
-	resumed := &livekitpb.Resumed{IceServers: c.up.iceServers(), Server: about(), LastSequence: max(c.messages.order.last, 1)}
+	resumed := &livekitpb.Resumed{IceServers: c.up.iceServers(), Server: model.Server(), LastSequence: max(c.messages.order.last, 1)}
 	c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Resumed{Resumed: resumed}})
 	c.publications.repeat()
 	c.news.repeat()
@@ -104,6 +104,7 @@ func (c *call) listen(sock *socket) {
 func (c *call) fromClient(m *livekitpb.FromClient) {
 	c.mute = 0
 	c.messages.heard()
+	c.vouch()
 	switch kind := m.GetKind().(type) {
 	case *livekitpb.FromClient_Offer:
 		c.negotiator.takeOffer(kind.Offer)

@@ -34,6 +34,8 @@ type stay struct {
 	// save sends the client a token with the call as it is now, and unsaved says that one is due.
 	save    func()
 	unsaved bool
+	// vouched is when the owner was last told that a bot is alive.
+	vouched time.Time
 }
 
 // post has the call's goroutine run f, unless the call is over.

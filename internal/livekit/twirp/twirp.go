@@ -10,6 +10,7 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -131,6 +132,11 @@ func explain(err error) *failure {
 	}
 	refused, _ := errors.AsType[*admin.Error](err)
 	return &failure{cmp.Or(codes[cmp.Or(refused, &admin.Error{}).Status], "internal"), err.Error()}
+}
+
+// Final reports whether an error is a refusal that another try would not change.
+func Final(err error) bool {
+	return err != nil && slices.Contains([]string{"invalid_argument", "permission_denied", "unimplemented"}, explain(err).Code)
 }
 
 // NotFound reports whether an error has that code.

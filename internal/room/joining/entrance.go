@@ -28,7 +28,8 @@ type Participants interface {
 	Identified(identity string) *logpb.Member
 	Members() []*logpb.Member
 	Size() int
-	Visible() int
+	// People counts those who take a seat.
+	People() int
 	Version() uint32
 }
 

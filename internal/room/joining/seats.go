@@ -54,7 +54,7 @@ type occupancy struct{ visible, all int }
 
 func (e *Entrance) seatsTaken(besides string) occupancy {
 	held := e.SeatsHeld(besides)
-	return occupancy{visible: e.present.Visible() + held, all: e.present.Size() + held}
+	return occupancy{visible: e.present.People() + held, all: e.present.Size() + held}
 }
 
 // CheckCap refuses an identity that holds no seat, unless there is one for it or its grants need none.

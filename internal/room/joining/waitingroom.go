@@ -65,6 +65,8 @@ func (e *Entrance) Screen(secret []byte, admission *clusterpb.Admission, grants 
 	waiting := returning || e.Guest(identity) != nil
 	known := sentHere || e.Admitted(identity)
 	switch {
+	case admission.Transport.GetJob() != 0: // The app has sent for this bot.
+		return false, nil
 	case !known && !exempt(grants) && e.policy.GetLocked() && !waiting:
 		return false, refuse(signalpb.Error_CODE_FORBIDDEN, "the room is locked")
 	case !known && (MakesWait(e.policy, grants) || e.unplaced(secret, admission)):

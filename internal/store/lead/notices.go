@@ -85,17 +85,20 @@ type standing struct {
 	placement.Standing
 	noticeOwed, crowded bool
 	shortage            shortage
+	// automaticAgents is replaced when it changes, and may be nil.
+	automaticAgents *[]string
 }
 
 // TellStandings sends each worker and gateway its standing, if that is news to it.
 func (t *Term) TellStandings() {
 	era, noticeOwed, crowded := t.table.Header().Era, t.notice.due(t.now, len(t.workers) > 0), t.space.Refuses || t.Placer.Crowded()
+	automaticAgents := t.agents.automatic(t.now)
 	for _, id := range slices.Sorted(maps.Keys(t.workers)) {
 		if !t.Placer.Health.Knows(id) {
 			continue
 		}
 		for _, link := range t.workers[id].links {
-			link.tell(standing{t.Placer.WorkerStanding(id), noticeOwed, crowded, t.space.shortage()}, era, t.cfg.History)
+			link.tell(standing{t.Placer.WorkerStanding(id), noticeOwed, crowded, t.space.shortage(), automaticAgents}, era, t.cfg.History)
 		}
 	}
 	for _, gateway := range t.directory.gateways {
@@ -108,6 +111,9 @@ func (p *Peer) tell(s standing, era uint32, history uint64) {
 		p.told = new(s)
 		m := &clusterpb.Standing{Drained: s.Drained, Unlinked: s.Unlinked, NoGateways: s.NoGateways, Era: era, NoticeOwed: s.noticeOwed, History: history, Crowded: s.crowded}
 		m.Shortage, m.Duty = s.shortage.message(), s.Duty.Message()
+		if s.automaticAgents != nil {
+			m.AutomaticAgents = *s.automaticAgents
+		}
 		p.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Standing{Standing: m}})
 	}
 }

@@ -54,7 +54,11 @@ func (t *Term) describe() *clusterpb.Shard {
 // inspect answers an Inspect.
 func (t *Term) inspect(r *round, c call, reply *clusterpb.Reply, rooms func() []*clusterpb.RoomStatus) {
 	if c.request.GetInspect().GetVacancies() {
-		reply.Shard = &clusterpb.Shard{Vacancies: t.vacancies.take(t.now)}
+		if searches := c.request.GetInspect().GetAgentSearches(); len(searches) > 0 {
+			reply.Shard = &clusterpb.Shard{AgentVacancies: t.agents.take(t.now, searches)}
+		} else {
+			reply.Shard = &clusterpb.Shard{Vacancies: t.vacancies.take(t.now, "")}
+		}
 		c.from.reply(reply)
 		return
 	}

@@ -83,6 +83,7 @@ type Term struct {
 	answerLogs answerLogs
 	admitted   admissions
 	vacancies  vacancies
+	agents     agentVacancies
 
 	// round is being filled, and those inFlight are being committed, oldest first.
 	round    round
@@ -231,6 +232,8 @@ func (t *Term) handle(from *Peer, m *clusterpb.ToStore) {
 		t.Placer.Measure(t.now, from.worker(), kind.LoadReport)
 	case *clusterpb.ToStore_Vacancy:
 		t.vacancies.note(t.now, kind.Vacancy)
+	case *clusterpb.ToStore_AgentVacancy:
+		t.agents.note(t.now, kind.AgentVacancy)
 	case *clusterpb.ToStore_Cancel:
 		t.Bulk.Cancel(from.Link, m.GetCall())
 	case *clusterpb.ToStore_ReachReport:

@@ -1,16 +1,21 @@
 package lead
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 const (
 	// An owner repeats a vacancy several times within vacancyLasts.
 	vacancyLasts = time.Second
 	// vacanciesAtOnce is small, so that the recordings of a recorder that has died are spread over the others.
 	vacanciesAtOnce = 4
+	// searchedAtOnce bounds the work of one search among other keys' rooms. The next goes on from there.
+	searchedAtOnce = 256
 )
 
-// vacancies passes word from owners to recorders of the rooms whose recordings have no recorder.
-// It is only a hint, so it is not committed, and each mention is handed to one recorder.
+// vacancies passes word from owners to recorders, or to the servers of one agent, of the rooms that have work for them.
+// It is only a hint, so it is not committed, and each mention is handed to one asker.
 type vacancies struct {
 	// queue has each key of heard once, oldest first.
 	queue []string
@@ -21,11 +26,17 @@ func (v *vacancies) note(now time.Time, room string) {
 	if v.heard == nil {
 		v.heard = map[string]time.Time{}
 	}
-	// With no recorder to take them, the rooms go round, so that those which are no longer mentioned drop out.
-	if oldest, heard, found := v.pop(now); found {
+	v.turn(now)
+	v.push(room, now)
+}
+
+// turn reports whether any room is left. With nobody to take them, the rooms go round, so that those which are no longer mentioned drop out.
+func (v *vacancies) turn(now time.Time) bool {
+	oldest, heard, found := v.pop(now)
+	if found {
 		v.push(oldest, heard)
 	}
-	v.push(room, now)
+	return found
 }
 
 func (v *vacancies) push(room string, heard time.Time) {
@@ -46,10 +57,15 @@ func (v *vacancies) pop(now time.Time) (room string, heard time.Time, found bool
 	return room, heard, found
 }
 
-func (v *vacancies) take(now time.Time) (rooms []string) {
-	for range vacanciesAtOnce {
-		if room, _, found := v.pop(now); found {
+// take hands out some of the rooms whose names have a prefix.
+func (v *vacancies) take(now time.Time, prefix string) (rooms []string) {
+	for left := min(len(v.queue), searchedAtOnce); left > 0 && len(rooms) < vacanciesAtOnce; left-- {
+		switch room, heard, found := v.pop(now); {
+		case !found:
+		case strings.HasPrefix(room, prefix):
 			rooms = append(rooms, room)
+		default:
+			v.push(room, heard)
 		}
 	}
 	return rooms

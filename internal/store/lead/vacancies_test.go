@@ -22,7 +22,7 @@ func TestEachVacancyGoesToOneRecorderAndOldOnesDropOut(t *testing.T) {
 	for _, room := range []string{"a", "b", "c", "a", "d", "e"} {
 		v.note(now, room)
 	}
-	first, second := v.take(now), v.take(now)
+	first, second := v.take(now, ""), v.take(now, "")
 	if all := slices.Sorted(slices.Values(slices.Concat(first, second))); len(first) != vacanciesAtOnce || fmt.Sprint(all) != "[a b c d e]" {
 		t.Errorf("two recorders got %v and %v", first, second)
 	}

@@ -17,6 +17,7 @@ var (
 	overBudget      = counter("over_budget_total", "Changes rejected because their room was over its budget.")
 	roomFailures    = counter("room_failures_total", "Rooms given up after a panic or an unreadable log.")
 	recordersLost   = counter("recorders_lost_total", "Recordings taken from a recorder that had fallen silent.")
+	botsLost        = counter("bots_lost_total", "Jobs taken from an agent's bot that had fallen silent, or had never joined.")
 	vacantSeconds   = counter("recording_vacant_seconds_total", "Time that recordings have spent with no recorder.")
 
 	commitSeconds    = histogram("commit_seconds", "From an entry's proposal to its commit.").WithLabelValues()

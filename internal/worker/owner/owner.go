@@ -6,9 +6,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/media/plane"
+	"github.com/lanternwork/lantern/internal/room/agents"
 	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -51,6 +53,7 @@ type Owner struct {
 	flushes     *flushes
 	requests    *requests
 	recorders   *recorders
+	bots        *bots
 	movers      *movers
 	reception   *reception
 	// These are the two ends of a drain. They also change the owner's phase.
@@ -96,10 +99,11 @@ func New(host *Host, shard int, assign *clusterpb.Assign, prepared *Preparation)
 	o.lossy = &lossy{ownership: shared, audience: o.audience, people: o.people}
 	o.requests = &requests{ownership: shared, movers: o.movers, journal: o.journal, budget: &budget{ownership: shared}, meeting: o.meeting}
 	o.recorders = &recorders{ownership: shared, journal: o.journal, meeting: o.meeting, people: o.people}
+	o.bots = &bots{ownership: shared, journal: o.journal, meeting: o.meeting, people: o.people, offered: map[agents.Key]time.Duration{}}
 	o.reception = &reception{
 		ownership: shared, journal: o.journal, retention: o.retention, people: o.people, audience: o.audience,
 		talkers: o.talkers, qualities: o.qualities, waitingRoom: o.waitingRoom, demands: o.demands, playable: o.playable, transports: o.transports, requests: o.requests,
-		recorders: o.recorders, summaries: o.summaries, movers: o.movers, flushes: o.flushes,
+		recorders: o.recorders, bots: o.bots, summaries: o.summaries, movers: o.movers, flushes: o.flushes,
 	}
 	o.incoming, o.outgoing = &incomingDrain{owner: o}, &outgoingDrain{owner: o}
 	o.Post(func() {
@@ -133,6 +137,7 @@ func (o *Owner) tick() {
 			o.attendance.check(now)
 			o.views.tick(now)
 			o.recorders.tick(now)
+			o.bots.tick(now)
 			o.waitingRoom.tick()
 			o.regulars.tick(o.awake)
 			o.webhooks.note()
@@ -167,6 +172,7 @@ func (o *Owner) committed(through uint64) { //mutant:apply-committed
 		o.apply(p.Entry)
 		o.views.note(p.Event)
 		o.recorders.note(p.Entry)
+		o.bots.note(p.Entry)
 		o.intake.charge(o.people[p.Event.GetActor()], began)
 	})
 }
@@ -299,6 +305,7 @@ func (o *Owner) fromClient(s *Session, m *clusterpb.ToWorker, waited uint64) {
 		o.transports.probe(p, kind.Report)
 		o.transports.requestKeyframes(p, kind.Report.KeyframeSsrcs)
 		o.flushes.note(p, kind.Report)
+		o.bots.hear(p, kind.Report)
 		o.qualities.note(p, kind.Report)
 		o.summaries.note(s, kind.Report)
 	}

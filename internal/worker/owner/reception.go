@@ -38,6 +38,7 @@ type reception struct {
 	transports  *transports
 	requests    *requests
 	recorders   *recorders
+	bots        *bots
 	movers      *movers
 	flushes     *flushes
 
@@ -113,6 +114,8 @@ func (r *reception) serve() {
 			r.park(s)
 		case s.command.GetRecorderReport() != nil:
 			r.recorders.report(s.command.RecorderReport, r.answerTo(s))
+		case s.command.GetAgentReport() != nil:
+			r.bots.report(s.command.AgentReport, r.answerTo(s))
 		case concernsMovers(s.command):
 			r.movers.hear(s.command, r.answerTo(s))
 		case r.movers.commandWaits(s):

@@ -13,13 +13,6 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-const (
-	// recorderSilence is how long a recorder may send neither a report nor feedback on its media, and keep its recording.
-	recorderSilence = 3 * time.Second
-	// recorderTick is how often a room with a recording looks at its recorder, or asks for one.
-	recorderTick = TickInterval / 4
-)
-
 // recorders keeps each of the room's recordings with a recorder that is alive.
 type recorders struct {
 	*ownership
@@ -27,16 +20,17 @@ type recorders struct {
 	meeting *meeting
 	people  people
 	// signs are by holder. A new owner gives each holder its full time.
-	signs map[uint64]*signsOfLife
+	signs map[uint64]*recorderSigns
 	// lastTick is on the awake clock.
 	lastTick time.Duration
 }
 
-type signsOfLife struct {
-	// These are on the awake clock.
-	reported, heard time.Duration
-	// These are on the room's clock: its last fresh packet, and since when it has lacked a track, or 0.
-	media, lacking time.Duration
+type recorderSigns struct {
+	signsOfLife
+	// reported is on the awake clock.
+	reported time.Duration
+	// lacking is since when it has lacked a track, on the room's clock, or 0.
+	lacking time.Duration
 	// cutOff says that it has media, and has sent no report for so long that another recorder would do better.
 	// It goes on until one asks, so a recording outlasts the loss of every gateway as a call does.
 	cutOff bool
@@ -81,21 +75,21 @@ func (r *recorders) tick(now time.Duration) {
 		return
 	}
 	before := r.signs
-	r.signs = map[uint64]*signsOfLife{}
+	r.signs = map[uint64]*recorderSigns{}
 	for _, each := range r.state.Recordings() {
 		if recording.Over(each.Shown.State) {
 			continue
 		}
-		r.tickWithin(recorderTick)
+		r.tickWithin(holderTick)
 		if each.Holder != 0 {
-			r.signs[each.Holder] = cmp.Or(before[each.Holder], &signsOfLife{reported: r.awake, heard: r.awake})
+			r.signs[each.Holder] = cmp.Or(before[each.Holder], &recorderSigns{signsOfLife: signsOfLife{heard: r.awake}, reported: r.awake})
 		}
 		if entry := cmp.Or(r.judge(each, now), recording.Overdue(each, now)); entry != nil {
 			r.meeting.propose(entry)
 		}
 	}
 	if all := r.state.Recordings(); slices.ContainsFunc(all, recording.Vacant) || slices.ContainsFunc(all, r.cutOff) {
-		vacantSeconds.Add(min(r.awake-r.lastTick, recorderTick).Seconds())
+		vacantSeconds.Add(min(r.awake-r.lastTick, holderTick).Seconds())
 		r.toStore(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Vacancy{Vacancy: r.name}})
 	}
 	r.lastTick = r.awake
@@ -107,19 +101,16 @@ func (r *recorders) judge(held *logpb.Recording, now time.Duration) *logpb.Entry
 	if signs == nil {
 		return nil
 	}
-	if p := r.people[member.GetParticipant().GetId()]; p != nil && p.peer.LastHeard() > signs.media {
-		signs.media = p.peer.LastHeard()
-		signs.heard = max(signs.heard, r.awake-(now-signs.media))
-	}
+	signs.hearMedia(r.people[member.GetParticipant().GetId()], r.awake, now)
 	signs.lacking = cmp.Or(signs.lacking, now)
 	if member == nil ||
 		!r.state.RecorderLacks(held) { //mutant:recorder-lacks
 		signs.lacking = 0
 	}
 	unreported := r.awake - signs.reported
-	signs.cutOff = unreported > ResumeWindow || unreported > recorderSilence && signs.lacking != 0
+	signs.cutOff = unreported > ResumeWindow || unreported > holderSilence && signs.lacking != 0
 	switch {
-	case r.awake-signs.heard > recorderSilence: //mutant:silent-recorder
+	case signs.silent(r.awake): //mutant:silent-recorder
 		return r.lose(held)
 	case recording.Running(held.Shown.State):
 		return recording.Lack(held, signs.lacking, now)

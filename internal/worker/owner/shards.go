@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -21,8 +22,8 @@ type ShardStatuses struct {
 	byShard map[int]*clusterpb.Standing
 	// announced is the last status of each shard that Note has reported.
 	announced map[int]*clusterpb.Standing
-	// shortages repeats those of byShard. The map is replaced, and never changed.
-	shortages atomic.Pointer[map[int]*clusterpb.Shortage]
+	// published repeats byShard. The map is replaced, and never changed.
+	published atomic.Pointer[map[int]*clusterpb.Standing]
 }
 
 // Note reports whether a status is the first of its lineage to say that the app must be told of a loss.
@@ -33,11 +34,7 @@ func (s *ShardStatuses) Note(shard int, status *clusterpb.Standing) (announce bo
 		s.byShard, s.announced = map[int]*clusterpb.Standing{}, map[int]*clusterpb.Standing{}
 	}
 	s.byShard[shard] = status
-	shortages := map[int]*clusterpb.Shortage{}
-	for shard, status := range s.byShard {
-		shortages[shard] = status.Shortage
-	}
-	s.shortages.Store(&shortages)
+	s.published.Store(new(maps.Clone(s.byShard)))
 	last := s.announced[shard]
 	announce = status.NoticeOwed && (status.Era != last.GetEra() || status.History != last.GetHistory())
 	if announce {
@@ -69,13 +66,22 @@ func (s *ShardStatuses) crowded(shard int) bool {
 	return s.byShard[shard].GetCrowded()
 }
 
-// shortage returns nil unless the room's shard or worker is short of space. Each change asks, so it takes no lock.
+// hasAutomaticAgent reports whether a server of the agent with no name is looking for a room.
+func (s *ShardStatuses) hasAutomaticAgent(shard int, room string) bool {
+	return slices.ContainsFunc(s.last(shard).GetAutomaticAgents(), func(prefix string) bool { return strings.HasPrefix(room, prefix) })
+}
+
+// shortage returns nil unless the room's shard or worker is short of space.
 func (o *ownership) shortage() *clusterpb.Shortage {
-	var ofShard *clusterpb.Shortage
-	if shortages := o.host.Shards.shortages.Load(); shortages != nil {
-		ofShard = (*shortages)[o.shard]
+	return o.host.Memory.worsen(o.host.Shards.last(o.shard).GetShortage())
+}
+
+// last returns a shard's status, or nil. Each change asks, so it takes no lock.
+func (s *ShardStatuses) last(shard int) *clusterpb.Standing {
+	if published := s.published.Load(); published != nil {
+		return (*published)[shard]
 	}
-	return o.host.Memory.worsen(ofShard)
+	return nil
 }
 
 // DrainedIn lists the shards that have the worker as drained.

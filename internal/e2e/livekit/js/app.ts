@@ -4,7 +4,14 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import { createInterface } from "node:readline";
 import { text } from "node:stream/consumers";
-import { AccessToken, EgressClient, RoomServiceClient, WebhookReceiver } from "livekit-server-sdk";
+import {
+  AccessToken,
+  AgentDispatchClient,
+  EgressClient,
+  RoomConfiguration,
+  RoomServiceClient,
+  WebhookReceiver,
+} from "livekit-server-sdk";
 
 const [url = "", key = "", secret = "", port = ""] = process.argv.slice(2);
 const say = (...words: unknown[]) => console.log(`@ ${Date.now()} ${words.join(" ")}`);
@@ -22,10 +29,12 @@ await once(server, "listening");
 
 const rooms = new RoomServiceClient(url, key, secret);
 const egress = new EgressClient(url, key, secret);
+const dispatches = new AgentDispatchClient(url, key, secret);
 const others = {
-  token(room: string, identity: string) {
+  token(room: string, identity: string, agentName?: string) {
     const token = new AccessToken(key, secret, { identity, metadata: `of ${identity}` });
     token.addGrant({ roomJoin: true, room });
+    if (agentName) token.roomConfig = new RoomConfiguration({ agents: [{ agentName, metadata: identity }] });
     return token.toJwt();
   },
   setDown: (value: boolean) => (down = value),
@@ -33,7 +42,7 @@ const others = {
 };
 for await (const line of createInterface(process.stdin)) {
   const [name = "", ...words] = line.split(" ");
-  const target = [others, egress].find((each) => name in each) ?? rooms;
+  const target = [others, egress, dispatches].find((each) => name in each) ?? rooms;
   try {
     say(
       "answer",
