@@ -205,8 +205,8 @@ paths:
         default:
           $ref: '#/components/responses/Error'
       summary: Send for an agent's bot
-  /v1/rooms/{room}/dispatches/{dispatch}:
-    delete:
+  /v1/rooms/{room}/dispatches/{dispatch}/cancel:
+    post:
       operationId: deleteDispatch
       parameters:
         - description: The room's name.

@@ -264,7 +264,8 @@ func TestRandomSchedulesOfBots(t *testing.T) {
 		jobOf := map[uint64]string{}
 		take := func(offer *clusterpb.JobOffer) {
 			holder := uint64(len(jobOf) + 1)
-			if jobOf[holder] = offer.Job.Dispatch; d.take(offer, holder) {
+			jobOf[holder] = offer.Job.Dispatch
+			if d.take(offer, holder) {
 				sessions = append(sessions, d.joinAsBot(holder))
 			}
 		}

@@ -72,7 +72,7 @@ func (c *call) submit(command *clusterpb.Command) (_ *signalpb.Event, err error)
 }
 
 // roomHas is false while the room's owner may be of a release that would ignore a feature.
-func (c *call) roomHas(feature uint32) bool {
+func (c *call) roomHas(feature uint32) bool { //nolint:unparam // Features that come together have one number.
 	shard := c.Store.For(c.room)
 	return !c.Store.Available(shard) || c.Store.Version(shard) >= feature
 }

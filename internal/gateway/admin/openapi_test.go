@@ -56,8 +56,8 @@ var operations = map[string]struct {
 	"POST /v1/rooms/{room}/guests/{identity}/admit":             {"admitGuest", "Let a guest in from the waiting room", nil},
 	"POST /v1/rooms/{room}/guests/{identity}/deny":              {"denyGuest", "Turn a guest away", nil},
 
-	"POST /v1/rooms/{room}/dispatches":              {"createDispatch", "Send for an agent's bot", &adminpb.NewDispatch{}},
-	"DELETE /v1/rooms/{room}/dispatches/{dispatch}": {"deleteDispatch", "Delete a dispatch, and put its bots out", nil},
+	"POST /v1/rooms/{room}/dispatches":                   {"createDispatch", "Send for an agent's bot", &adminpb.NewDispatch{}},
+	"POST /v1/rooms/{room}/dispatches/{dispatch}/cancel": {"deleteDispatch", "Delete a dispatch, and put its bots out", nil},
 
 	"POST /v1/rooms/{room}/recordings":                   {"startRecording", "Record the meeting, or stream it out", &adminpb.StartRecording{}},
 	"POST /v1/rooms/{room}/recordings/{recording}/stop":  {"stopRecording", "Stop a recording", nil},

@@ -48,8 +48,8 @@ var routes = map[string]route{
 	"POST /v1/rooms/{room}/guests/{identity}/admit":             to((*call).admit, "life"),
 	"POST /v1/rooms/{room}/guests/{identity}/deny":              to((*call).deny, "life"),
 
-	"POST /v1/rooms/{room}/dispatches":              to((*call).createDispatch, "life"),
-	"DELETE /v1/rooms/{room}/dispatches/{dispatch}": to((*call).deleteDispatch, "life"),
+	"POST /v1/rooms/{room}/dispatches":                   to((*call).createDispatch, "life"),
+	"POST /v1/rooms/{room}/dispatches/{dispatch}/cancel": to((*call).deleteDispatch, "life"),
 
 	"POST /v1/rooms/{room}/recordings":                   to((*call).startRecording, "life"),
 	"POST /v1/rooms/{room}/recordings/{recording}/stop":  to((*call).stopRecording, ""),

@@ -88,7 +88,8 @@ func (d *Dispatcher) setOffering(key jobKey, offering bool) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	changed := d.offering[key] != offering
-	if d.offering[key] = offering; !offering {
+	d.offering[key] = true
+	if !offering {
 		delete(d.offering, key)
 	}
 	return changed

@@ -41,7 +41,7 @@ func (c *call) deleteDispatch(wish *livekitpb.AboutDispatch) (proto.Message, err
 		return nil, twirp.Refuse("invalid_argument", "the call needs a dispatch_id")
 	}
 	deleted := new(adminpb.Dispatch)
-	err = c.Ask(http.MethodDelete, m.path("dispatches", wish.DispatchId), nil, deleted)
+	err = c.Ask(http.MethodPost, m.path("dispatches", wish.DispatchId, "cancel"), nil, deleted)
 	return m.Dispatch(deleted), err
 }
 

@@ -29,7 +29,8 @@ func TestASearchFindsOnlyItsAgentsJobsInItsKeysRooms(t *testing.T) {
 	}
 	search("acme/", "")
 	told := a.automatic(now)
-	if search("acme/", ""); fmt.Sprint(*told) != "[acme/]" || a.automatic(now) != told {
+	search("acme/", "")
+	if fmt.Sprint(*told) != "[acme/]" || a.automatic(now) != told {
 		t.Errorf("the agent with no name is said to serve %v, and then %v", *told, a.automatic(now))
 	}
 	if a.automatic(now.Add(2*searchLasts)) != nil || len(a.byKind) > 0 {

@@ -159,7 +159,8 @@ func (b *bots) tick(now time.Duration) {
 	if len(kinds) > b.mentioned {
 		b.eagerUntil = now + eagerFor
 	}
-	if b.mentioned = len(kinds); b.mentioned > 0 && now < b.eagerUntil {
+	b.mentioned = len(kinds)
+	if b.mentioned > 0 && now < b.eagerUntil {
 		b.tickWithin(holderTick)
 	}
 }
