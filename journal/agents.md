@@ -8,11 +8,11 @@ LiveKit keeps a job in the memory of the node that has the agent's connection. W
 ## What decided the design
 
 Reading `@livekit/agents` 1.9.0 showed that its server never reports a job's status, and lists no jobs when it reconnects. When a job's process is killed, the server says nothing.
-So the connection at `/agent` cannot tell whether a bot lives. Only the bot's own stay can.
+So the connection at `/agent` cannot tell whether a bot lives. Only the bot's own session can.
 
 | Question | Chosen | Not chosen |
 | --- | --- | --- |
-| What shows that a bot lives | Its media, or its gateway's word that it has answered a probe of its data channel | Reports from the agent's server, as a recorder sends: there are none. Media alone: a bot in a room with no tracks sends no RTCP. The stay's own timeout: 30 s |
+| What shows that a bot lives | Its media, or its gateway's word that it has answered a probe of its data channel | Reports from the agent's server, as a recorder sends: there are none. Media alone: a bot in a room with no tracks sends no RTCP. The session's own timeout: 30 s |
 | How the old bot is fenced | Its token carries the attempt's random holder, which the join must name | A reserved identity, as for recorders: apps choose their bots' identities |
 | When it is put out | In the commit that gives the job to another, and before that entry. So each prefix of the log is safe, and a takeover has nothing to finish | After the entry, as for recorders, which needs a rule that each new owner repeats. At once on silence, which ends a slow bot though none could replace it |
 | Offer or take first | The offer, held in the owner's memory for 2 s | The take: a server that declines some rooms would add two entries to each of their logs at every try |
