@@ -1731,8 +1731,12 @@ components:
         data:
           contentEncoding: base64
           type: string
+        mark:
+          description: The place in her data channel from which another gateway would read on, once this has committed.
+          format: uint64
+          type: string
         sequence:
-          description: The next two are taken only from a gateway's call. This is the number that a LiveKit client has given its packet.
+          description: The next three are taken only from a gateway's call. This is the number that a LiveKit client has given its packet.
           format: int64
           type: integer
         speaks_for:

@@ -43,6 +43,8 @@ The successor at first took any chunk that came twice for the client's oldest op
 
 ## What a crash can still lose
 
+The first of these is [gone](acknowledging-commits.md), and with it the rows above on SCTP from the client and on her packets.
+
 - Packets that had been acknowledged and had not committed: those of a store outage or of a burst of over eight, and the start of a large message. An SDK that still has them repeats them.
 - The Go SDK neither drops copies nor reports what it has had. It gets only what the owner never sent to the last gateway, which seemed better than copies. After a kill that is nearly all, and after a freeze nothing from before its resume.
 - A client that never gets the successor's token, and resumes a second time with the old one, joins again. Its first SACK shows that it is beyond the ceilings.

@@ -6,6 +6,7 @@ package datachannel
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -21,8 +22,8 @@ const (
 	// The payload protocols of RFC 8831 section 8, and the message types of RFC 8832 section 8.2.1.
 	protocolControl, protocolBinary = 50, 53
 	controlAck, controlOpen         = 2, 3
-	// What a client has not sent again while it answered this many probes has been acknowledged by a predecessor that crashed.
-	gapProbes = 5
+	// The channel types of section 8.2.2.
+	reliableInOrder, sentOnceInAnyOrder = 0, 0x81
 )
 
 type channel = livekitpb.Association_Channel
@@ -39,8 +40,6 @@ type Config struct {
 	Write func(packet []byte)
 	// ReceiveLossy takes each lossy message as it comes. All others wait to be read.
 	ReceiveLossy func(message []byte)
-	// Follows reports that a message is known to be the client's next. After a crash, that saves waiting for its retransmission.
-	Follows func(message []byte) bool
 }
 
 // Association is all of a client's channels. The client begins it.
@@ -55,15 +54,14 @@ type Association struct {
 
 	// leaping says that the client has yet to skip to the TSN and SSNs from which this process sends.
 	leaping bool
-	// inherited says that a process has crashed on the way. stuck counts the probes that were answered since a gap last closed.
-	inherited bool
-	stuck     int
 	// promised is the TSN from which the last summary was made, and changed says that its channels are out of date.
 	promised uint32
 	changed  bool
 	answers  int
 	// Deaf drops the client's messages unacknowledged.
 	Deaf bool
+	// Withholds has reliable chunks wait for [Association.Settle] or [Association.Keep]. Otherwise they are acknowledged as they come.
+	Withholds bool
 }
 
 // New returns an association that waits for its client.
@@ -71,7 +69,7 @@ func New(cfg Config) *Association {
 	first := rand.Uint32()
 	return &Association{
 		cfg: cfg, ownTag: rand.Uint32() | 1, out: newSender(first), promised: first, packets: packer{write: cfg.Write},
-		in: receiver{early: map[uint32]*chunk{}, advertised: window},
+		in: receiver{acks: acknowledger{advertised: window}},
 	}
 }
 
@@ -93,8 +91,9 @@ func (a *Association) Receive(now time.Time, packet []byte) error {
 			return err
 		}
 	}
+	err := cmp.Or(a.in.watchGap(now), a.advance())
 	a.in.keepPace(&a.packets)
-	return nil
+	return err
 }
 
 func (a *Association) take(now time.Time, kind, flags byte, value []byte) error {
@@ -108,16 +107,18 @@ func (a *Association) take(now time.Time, kind, flags byte, value []byte) error 
 	case !a.established:
 	case kind == typeData && len(value) > dataHeader && !a.Deaf:
 		return a.takeData(now, &chunk{
-			Tsn: be.Uint32(value), Flags: uint32(flags), Stream: uint32(be.Uint16(value[4:])), Protocol: be.Uint32(value[8:]), Data: bytes.Clone(value[dataHeader:]),
+			Tsn: be.Uint32(value), Flags: uint32(flags), Stream: uint32(be.Uint16(value[4:])), Ssn: uint32(be.Uint16(value[6:])),
+			Protocol: be.Uint32(value[8:]), Data: bytes.Clone(value[dataHeader:]),
 		})
 	case kind == typeSack:
 		return a.takeSack(now, value)
 	case kind == typeForward && len(value) >= 4:
-		return a.change(func() { a.in.skipThrough(be.Uint32(value)) })
+		a.in.skipThrough(be.Uint32(value))
+		a.in.seeking, a.in.acks.urgent = false, true
 	case kind == typeHeartbeat && len(value) < maxFragment:
 		a.packets.add(typeHeartbeatAck, 0, value, nil)
 	case kind == typeHeartbeatAck:
-		return a.change(a.takeAnswer)
+		a.answers++
 	case kind == typeReconfig:
 		a.takeResets(value)
 	}
@@ -132,6 +133,7 @@ func (a *Association) answerInit(init []byte) {
 	}
 	a.packets.flush()
 	a.packets.tag, a.in.received = be.Uint32(init), be.Uint32(init[12:])-1
+	a.in.settled = markAt(a.in.received, 0)
 	params := appendItem(nil, paramForward)
 	params = appendItem(params, paramExtensions, []byte{typeReconfig, typeForward})
 	params = appendItem(params, paramCookie, words(a.ownTag))
@@ -147,8 +149,7 @@ func (a *Association) establish() {
 	a.established, a.changed = true, true
 	for i, label := range a.cfg.Own {
 		// The DTLS server has the odd streams (RFC 8832 section 6).
-		const reliable, sentOnceInAnyOrder = 0, 0x81
-		c, kind := a.open(uint32(2*i+1), label), uint32(reliable)
+		c, kind := a.open(uint32(2*i+1), label), uint32(reliableInOrder)
 		if label == a.cfg.Lossy {
 			kind = sentOnceInAnyOrder
 		}
@@ -169,71 +170,62 @@ func (a *Association) takeSack(now time.Time, sack []byte) error {
 	return nil
 }
 
-func (a *Association) takeData(now time.Time, c *chunk) error {
-	r := &a.in
-	if r.has(c.Tsn) || !r.fits(c.Tsn) {
-		r.urgent = true
-		if r.seeking && r.isOldestOpen(c.Tsn) {
-			return a.change(r.skipGap)
-		}
+// arrive sorts a chunk by its channel.
+func (a *Association) arrive(now time.Time, c *chunk) *arrival {
+	reliable := c.Protocol != protocolControl && len(c.Data) > 0 && a.label(c.Stream) != a.cfg.Lossy
+	return &arrival{chunk: c, at: now, reliable: reliable, safe: !reliable}
+}
+
+func (a *Association) takeData(now time.Time, data *chunk) error {
+	r, c := &a.in, a.arrive(now, data)
+	if r.has(c.Tsn) || !r.fits(c) {
+		r.acks.urgent = true
 		return nil
 	}
-	whole := c.Flags&flagsWhole == flagsWhole && c.Protocol != protocolControl
-	if whole && a.label(c.Stream) == a.cfg.Lossy {
+	c.safe = c.safe || !a.Withholds //mutant:withhold-sack
+	r.acks.fresh = r.acks.fresh || c.safe
+	if c.Flags&flagsWhole != flagsWhole {
+		r.acks.unpaced++
+	} else if !c.reliable && c.Protocol != protocolControl {
 		a.cfg.ReceiveLossy(c.Data)
 		c.Data = nil
 	}
-	follows := r.seeking && whole && c.Data != nil && a.cfg.Follows(c.Data)
-	return a.change(func() {
-		r.add(now, c)
-		if follows {
-			r.skipThrough(c.Tsn - 1)
-		}
-	})
+	if !c.reliable && c.Protocol != protocolControl {
+		r.firstLossy = cmp.Or(r.firstLossy, c)
+	}
+	r.insert(c)
+	err := a.advance()
+	r.seeking = r.seeking && after(c.Tsn, r.received)
+	return err
 }
 
-// change changes the receiver, and deals with those of the messages that this completes which are not to wait.
-func (a *Association) change(f func()) error {
+// advance makes messages of the chunks that no gap holds up, and deals with those which are not to wait.
+func (a *Association) advance() error {
 	r := &a.in
-	before, waiting := r.received, len(r.whole)
-	f()
-	if r.received != before {
-		a.stuck = 0
-	}
-	largest := len(r.partial.GetData())
-	kept := slices.DeleteFunc(r.whole[waiting:], func(m *chunk) bool {
-		largest = max(largest, len(m.Data))
+	for c := r.step(); c != nil; c = r.step() {
+		if c.reliable && a.label(c.Stream) == a.cfg.Lossy { // It has overtaken the opening of its channel.
+			r.release(c)
+		}
+		m, err := r.assemble(c)
 		switch {
-		case largest > a.cfg.MaxMessage:
+		case err != nil:
+			return err
+		case len(m.GetData()) > a.cfg.MaxMessage:
+			return fmt.Errorf("the client has sent a data packet of over %d bytes", a.cfg.MaxMessage)
+		case m.GetFlags()&flagEnd == 0:
+		case c.reliable:
+			r.offer(m)
 		case m.Protocol == protocolControl:
 			a.takeControl(m)
-		case a.label(m.Stream) == a.cfg.Lossy:
-			a.cfg.ReceiveLossy(m.Data)
 		default:
-			return false
+			a.cfg.ReceiveLossy(m.Data)
 		}
-		r.bytes -= cost(m)
-		return true
-	})
-	r.whole = r.whole[:waiting+len(kept)]
-	if largest > a.cfg.MaxMessage {
-		return fmt.Errorf("the client has sent a data packet of over %d bytes", a.cfg.MaxMessage)
+	}
+	if len(r.held) == 0 && !r.suspended {
+		r.settled = markAt(r.received, r.next)
 	}
 	return nil
 }
-
-func (a *Association) takeAnswer() {
-	a.answers++
-	if a.Doubtful() {
-		a.stuck++
-	}
-	if a.stuck >= gapProbes && len(a.in.early) > 0 {
-		a.in.skipGap()
-	}
-}
-
-// Doubtful reports a gap that the client may never fill. Only probes can settle that.
-func (a *Association) Doubtful() bool { return a.inherited && len(a.in.early) > 0 && !a.Deaf }
 
 func (a *Association) takeControl(m *chunk) {
 	const labelAt = 12
@@ -243,6 +235,9 @@ func (a *Association) takeControl(m *chunk) {
 	if label := m.Data[labelAt:]; int(be.Uint16(m.Data[8:])) <= min(len(label), maxLabel) && a.out.bytes < window {
 		c := a.open(m.Stream, string(bytes.ToValidUTF8(label[:be.Uint16(m.Data[8:])], nil)))
 		a.queue(c, protocolControl, 0, []byte{controlAck})
+		if m.Data[1] == reliableInOrder {
+			a.in.next = following(m)
+		}
 	}
 }
 
@@ -286,11 +281,25 @@ func (a *Association) Peek() []byte {
 	return a.in.whole[0].Data
 }
 
-// Pop follows a Peek that has returned a message.
-func (a *Association) Pop() { a.in.pop() }
+// Pop follows a Peek that has returned a message. It returns the place after that.
+func (a *Association) Pop() Mark {
+	mark := a.in.pop()
+	if !a.Withholds {
+		a.Settle(mark)
+	}
+	return mark
+}
 
-// Receiving reports that some of what has come has yet to be read, or to become whole.
-func (a *Association) Receiving() bool { return a.in.bytes > 0 }
+// Stalled reports that the client has waited for an acknowledgement since some time, and so may be unable to send.
+func (a *Association) Stalled(since time.Time) bool {
+	c := a.in.firstUnsafe()
+	return c != nil && c.at.Before(since)
+}
+
+// Receiving reports that some reliable message has yet to be read, or to become whole.
+func (a *Association) Receiving() bool {
+	return len(a.in.whole) > 0 || a.in.partial != nil || a.in.firstReliable() != nil
+}
 
 // Send queues a message for the newest channel of a label, and reports whether there is one that can take it. It keeps the message.
 func (a *Association) Send(label string, message []byte) bool {
@@ -349,15 +358,14 @@ func (a *Association) Probe() {
 // Answers counts the signs that the client hears the server. What it sends by itself proves only the other direction.
 func (a *Association) Answers() int { return a.answers }
 
-// Flush sends all that is due, and returns when it must be called again, or zero. Safe says that every message that has been read would
-// outlast this process. Until then a few packets go unacknowledged for a moment, so that the client would send them to a successor.
-func (a *Association) Flush(now time.Time, safe bool) (next time.Time) {
+// Flush sends all that is due, and returns when it must be called again, or zero.
+func (a *Association) Flush(now time.Time) (next time.Time) {
 	if a.established {
-		a.in.acknowledge(now, safe, &a.packets)
+		next = a.in.acknowledge(now, &a.packets)
 		a.out.transmit(now, a.skipped(), &a.packets)
 	}
 	a.packets.flush()
-	return Earliest(a.in.deadline(), a.out.deadline())
+	return Earliest(next, a.out.deadline())
 }
 
 // Earliest returns the first of two deadlines, where zero stands for none.

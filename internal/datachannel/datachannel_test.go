@@ -2,6 +2,7 @@ package datachannel
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -30,12 +31,15 @@ type rig struct {
 	*testing.T
 	cfg    Config
 	server *Association
-	// read has the server's reliable messages, and lossies counts the others.
+	// read has the reliable messages that have committed, and lossies counts the others.
 	read    []string
 	lossies int
 	err     error
-	// unsafe and full play a reader whose messages have yet to commit, and one that takes none. down is a dead server.
+	// unsafe and full play a log that commits nothing, and a reader that takes nothing. down is a dead server.
 	unsafe, full, down bool
+	// log has what has committed, asked what is under way, and reached is the last mark that was read.
+	log, asked []entry
+	reached    Mark
 
 	client          *sctp.Association
 	reliable, lossy *pion.DataChannel
@@ -48,16 +52,24 @@ type rig struct {
 	received []string
 }
 
+// entry is a message or some kept chunks, which commit at some time.
+type entry struct {
+	message string
+	mark    Mark
+	kept    []*chunk
+	at      time.Time
+}
+
 func play(t *testing.T, seed uint64, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
 		r := &rig{T: t, toClient: near, toServer: make(chan []byte, 1<<12), random: rand.New(rand.NewPCG(seed, 0))}
 		r.cfg = Config{
 			Lossy: lossy, MaxMessage: 64 << 10, ReceiveLossy: func([]byte) { r.lossies++ },
-			Follows: func(m []byte) bool { return strings.HasPrefix(string(m), fmt.Sprint(len(r.read), " ")) },
-			Write:   func(packet []byte) { r.travel(func() { _, _ = near.Write(packet) }) },
+			Write: func(packet []byte) { r.travel(func() { _, _ = near.Write(packet) }) },
 		}
 		r.server = New(r.cfg)
+		r.server.Withholds = true
 		go r.carry()
 		r.connect(far)
 		defer func() {
@@ -139,7 +151,7 @@ func (r *rig) got() []string {
 	return slices.Clone(r.received)
 }
 
-// run serves the client for a while, and probes it as a call does.
+// run serves the client for a while.
 func (r *rig) run(length time.Duration) {
 	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
 		for len(r.toServer) > 0 {
@@ -147,9 +159,6 @@ func (r *rig) run(length time.Duration) {
 				r.err = r.server.Receive(time.Now(), packet)
 				r.serve()
 			}
-		}
-		if r.server.Doubtful() && time.Now().Nanosecond() == 0 {
-			r.server.Probe()
 		}
 		r.serve()
 	}
@@ -159,20 +168,52 @@ func (r *rig) serve() {
 	if r.down {
 		return
 	}
-	for m := r.server.Peek(); m != nil && !r.full; m = r.server.Peek() {
-		r.read = append(r.read, string(m))
-		r.server.Pop()
+	const commitTime = 10 * time.Millisecond
+	now := time.Now()
+	for !r.unsafe && len(r.asked) > 0 && now.After(r.asked[0].at) {
+		r.commit()
+		r.tell(r.log[len(r.log)-1])
 	}
-	r.server.Flush(time.Now(), !r.unsafe)
+	for m := r.server.Peek(); m != nil && !r.full; m = r.server.Peek() {
+		r.reached = r.server.Pop()
+		r.asked = append(r.asked, entry{message: string(m), mark: r.reached, at: now.Add(commitTime)})
+	}
+	if len(r.asked) == 0 && r.server.Peek() == nil {
+		if kept, _ := r.server.Unkept(now, r.reached, 32<<10); kept != nil {
+			r.asked = append(r.asked, entry{kept: kept, at: now.Add(commitTime)})
+		}
+	}
+	r.server.Flush(now)
 }
 
-// succeed goes on in another Association, by way of the state's encoding.
+func (r *rig) commit() {
+	e := r.asked[0]
+	r.log, r.asked = append(r.log, e), r.asked[1:]
+	if e.message != "" {
+		r.read = append(r.read, e.message)
+	}
+}
+
+func (r *rig) tell(e entry) {
+	r.server.Settle(e.mark)
+	r.server.Keep(time.Now(), e.kept)
+}
+
+// succeed goes on in another Association, by way of the state's encoding. Half of what was under way commits first.
 func (r *rig) succeed(state *livekitpb.Association) {
 	encoded, err := proto.Marshal(state)
 	r.check(err)
 	state = new(livekitpb.Association)
 	r.check(proto.Unmarshal(encoded, state))
-	r.server, r.down = Restore(r.cfg, state), false
+	for range len(r.asked) / 2 {
+		r.commit()
+	}
+	r.server, r.down, r.asked, r.reached = Restore(time.Now(), r.cfg, state), false, nil, 0
+	r.server.Withholds = true
+	for _, e := range r.log {
+		r.tell(e)
+	}
+	r.check(r.server.Resume())
 }
 
 func numbered(n, size int) string { return fmt.Sprint(n, " ", strings.Repeat(fmt.Sprint(n%10), size)) }
@@ -209,7 +250,7 @@ func TestMessagesArriveOnceAndInOrderThroughLossAndHandovers(t *testing.T) {
 					r.succeed(r.server.Export())
 				}
 			}
-			r.full = false
+			r.full, r.unsafe = false, false
 			r.run(2 * time.Minute)
 			r.expect("the server", r.read, sent)
 			r.expect("the client", r.got(), sent)
@@ -221,7 +262,7 @@ func TestMessagesArriveOnceAndInOrderThroughLossAndHandovers(t *testing.T) {
 }
 
 func TestAfterACrashTheClientRepeatsAllThatWasNotSafe(t *testing.T) {
-	for _, size := range []int{5, 5000} {
+	for _, size := range []int{5, 5000, 60_000} {
 		play(t, 1, func(r *rig) {
 			var hers, ours []string
 			send := func() {
@@ -233,17 +274,15 @@ func TestAfterACrashTheClientRepeatsAllThatWasNotSafe(t *testing.T) {
 				summary := r.server.Summary()
 				for range 10 * crash { // The summary grows old.
 					send()
-					ours = append(ours, numbered(len(ours), size))
+					ours = append(ours, numbered(len(ours), min(size, 5000)))
 					r.server.Send(reliable, []byte(ours[len(ours)-1]))
 					r.run(300 * time.Millisecond)
 				}
 				r.run(time.Second)
-				if size < maxFragment { // It has been read, and has not committed.
-					r.unsafe = true
-					send()
-					r.run(3 * oneWay)
-					r.read, r.unsafe = r.read[:len(r.read)-1], false
-				}
+				r.unsafe = true // It is read, and does not commit.
+				send()
+				r.run(time.Duration(crash) * time.Second)
+				r.unsafe = false
 				r.down = true
 				send()
 				r.run(500 * time.Millisecond)
@@ -257,19 +296,158 @@ func TestAfterACrashTheClientRepeatsAllThatWasNotSafe(t *testing.T) {
 	}
 }
 
-func TestAGapThatACrashedServerHadAcknowledgedIsGivenUp(t *testing.T) {
+func TestMessagesCommitOnceAndInOrderThroughLossAndCrashes(t *testing.T) {
+	for seed := range uint64(24) {
+		play(t, seed, func(r *rig) {
+			r.lose(float64(seed%4) * 0.03)
+			choices, summary := rand.New(rand.NewPCG(seed, 1)), r.server.Summary()
+			var sent []string
+			for n := range 100 {
+				sent = append(sent, numbered(n, []int{5, 300, 2000, 40_000}[choices.IntN(4)]))
+				r.write(r.reliable, sent[n])
+				for range choices.IntN(3) {
+					r.write(r.lossy, strings.Repeat("x", []int{5, 1500}[choices.IntN(2)]))
+				}
+				r.unsafe, r.down = choices.IntN(4) == 0, choices.IntN(10) == 0
+				r.run(time.Duration(choices.IntN(400)) * time.Millisecond)
+				switch crashes := r.down || choices.IntN(5) == 0; {
+				case crashes:
+					r.succeed(summary)
+					summary = r.server.Summary()
+				case choices.IntN(5) == 0:
+					r.succeed(r.server.Export())
+					summary = r.server.Summary()
+				}
+			}
+			r.unsafe = false
+			r.run(3 * time.Minute)
+			r.expect("the server", r.read, sent)
+		})
+	}
+}
+
+func TestACrashLosesNothingThatHadComeBeyondAGap(t *testing.T) {
 	play(t, 1, func(r *rig) {
 		summary := r.server.Summary()
+		sent := []string{"0 is lost on the way", "1 is acknowledged beyond the gap", "2"}
 		r.lose(1)
-		r.write(r.reliable, "0 is lost on the way")
+		r.write(r.reliable, sent[0])
 		r.run(time.Millisecond)
 		r.lose(0)
-		r.write(r.reliable, "1 is acknowledged beyond the gap")
-		r.run(3 * oneWay)
+		r.write(r.reliable, sent[1])
+		r.run(4 * oneWay)
 		r.succeed(summary)
-		r.write(r.reliable, "2")
+		r.write(r.reliable, sent[2])
 		r.run(15 * time.Second)
-		r.expect("the server", r.read, []string{"0 is lost on the way", "2"})
+		r.expect("the server", r.read, sent)
+	})
+}
+
+// script feeds chunks to a successor whose predecessor had settled through TSN 10, before the reliable message 4.
+type script struct {
+	*testing.T
+	*Association
+	now   time.Time
+	acked uint32
+}
+
+func newScript(t *testing.T) *script {
+	s := &script{T: t, now: time.Now()}
+	write := func(packet []byte) {
+		for head, value := range items(packet[commonHeader:]) {
+			if head>>8 == typeSack {
+				s.acked = be.Uint32(value)
+			}
+		}
+	}
+	state := &livekitpb.Association{OwnTag: 1, Received: 10, Settled: uint64(markAt(10, 4)), Channels: []*channel{{Label: reliable}, {Stream: 2, Label: lossy}}}
+	s.Association = Restore(s.now, Config{Lossy: lossy, MaxMessage: 1 << 16, Write: write, ReceiveLossy: func([]byte) {}}, state)
+	s.Withholds = true
+	if err := s.Resume(); err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func (s *script) gets(kind, flags uint16, parts ...[]byte) error {
+	s.now = s.now.Add(50 * time.Millisecond)
+	defer s.Flush(s.now)
+	return s.Receive(s.now, appendItem(words(0, 1, 0), kind<<8|flags, parts...))
+}
+
+func (s *script) data(tsn, stream, ssn uint32, flags uint16) error {
+	return s.gets(typeData, flags, words(tsn, stream<<16|ssn, protocolBinary), []byte("x"))
+}
+
+// After a timeout, Chromium sends only its oldest open chunk until that is acknowledged.
+func TestASuccessorFindsItsPlaceFromOneChunkOfALargeMessage(t *testing.T) {
+	s := newScript(t)
+	if err := s.data(500, 0, 4, flagBegin); err != nil {
+		t.Fatal(err)
+	}
+	kept, _ := s.Unkept(s.now.Add(keepWait), 0, 1<<10)
+	s.Keep(s.now, kept)
+	s.Flush(s.now)
+	if s.acked != 500 {
+		t.Errorf("it acknowledges %d", s.acked)
+	}
+}
+
+func TestASuccessorWaitsForAReliableMessageAndFailsIfThatNeverComes(t *testing.T) {
+	s := newScript(t)
+	began, err := s.now, s.data(500, 0, 5, flagsWhole)
+	for err == nil && s.now.Sub(began) < 2*stuckWait {
+		if err = s.data(500, 0, 5, flagsWhole); s.Peek() != nil || s.acked != 10 {
+			t.Fatalf("it has passed a message over, and acknowledges %d", s.acked)
+		}
+	}
+	if waited := s.now.Sub(began); err == nil || waited < stuckWait {
+		t.Errorf("after %v the error is %v", waited, err)
+	}
+}
+
+func TestAGapThatOnlyLossyChunksFollowIsGivenUp(t *testing.T) {
+	for ssn, want := range map[uint32]error{4: nil, 5: errLost} {
+		s := newScript(t)
+		err := s.gets(typeForward, 0, words(20))
+		for tsn := uint32(22); tsn <= 200 && err == nil; tsn++ {
+			err = s.data(tsn, 2, 0, flagsWhole|flagUnordered)
+		}
+		if err != nil || s.acked != 200 {
+			t.Fatalf("it acknowledges %d (%v)", s.acked, err)
+		}
+		if err := s.data(201, 0, ssn, flagsWhole); !errors.Is(err, want) {
+			t.Errorf("message %d gives the error %v", ssn, err)
+		}
+	}
+}
+
+func TestAGapThatNoPredecessorCanHaveSeenIsNeverGivenUp(t *testing.T) {
+	s := newScript(t)
+	err := s.data(11, 2, 0, flagsWhole|flagUnordered)
+	for tsn := uint32(13); tsn <= 1000 && err == nil; tsn++ {
+		err = s.data(tsn, 2, 0, flagsWhole|flagUnordered)
+	}
+	if err != nil || s.acked != 11 {
+		t.Errorf("it acknowledges %d (%v)", s.acked, err)
+	}
+}
+
+// A successor cannot be resumed while the store is down.
+func TestASuspendedSuccessorAcknowledgesOnlyLossyMessages(t *testing.T) {
+	play(t, 1, func(r *rig) {
+		r.unsafe = true
+		r.write(r.reliable, "0")
+		r.run(time.Second)
+		r.server, r.asked = Restore(time.Now(), r.cfg, r.server.Export()), nil
+		r.server.Withholds = true
+		for range 200 {
+			r.write(r.lossy, strings.Repeat("x", 200))
+			r.run(50 * time.Millisecond)
+		}
+		if r.lossies != 200 || r.reliable.BufferedAmount() != 1 {
+			r.Errorf("%d lossy messages have come, and %d reliable bytes are unacknowledged", r.lossies, r.reliable.BufferedAmount())
+		}
 	})
 }
 
@@ -359,21 +537,36 @@ func FuzzReceive(f *testing.F) {
 	f.Add(slices.Concat(appendItem(nil, typeSack<<8, words(9, 100, 1<<16, 2<<16|3)), []byte{0xff}, appendItem(nil, typeForward<<8, words(5))), false)
 	f.Add(appendItem(nil, typeReconfig<<8, appendItem(nil, paramReset, words(1, 2, 3, 0))), true)
 	f.Fuzz(func(t *testing.T, input []byte, exact bool) {
-		cfg := Config{Lossy: lossy, MaxMessage: 100, Write: func([]byte) {}, ReceiveLossy: func([]byte) {}, Follows: func(m []byte) bool { return m[0] == 1 }}
-		a := Restore(cfg, &livekitpb.Association{OwnTag: 1, PeerTag: 2, NextTsn: 10, Exact: exact, Channels: []*channel{{Label: reliable}, {Stream: 2, Label: lossy}}})
+		cfg := Config{Lossy: lossy, MaxMessage: 100, Write: func([]byte) {}, ReceiveLossy: func([]byte) {}}
+		a := Restore(time.Now(), cfg, &livekitpb.Association{OwnTag: 1, PeerTag: 2, NextTsn: 10, Exact: exact, Channels: []*channel{{Label: reliable}, {Stream: 2, Label: lossy}}})
 		now := time.Now()
 		for chunks := range bytes.SplitSeq(input, []byte{0xff}) {
 			now = now.Add(100 * time.Millisecond)
 			a.Send(reliable, []byte("x"))
-			if a.Receive(now, append(words(0, 1, 0), chunks...)) != nil {
+			a.Withholds = true
+			if a.Resume() != nil || a.Receive(now, append(words(0, 1, 0), chunks...)) != nil {
 				return
 			}
-			a.Flush(now, true)
-			bytes := a.in.bytes
-			a = Restore(cfg, a.Export())
-			if a.in.bytes != bytes {
-				t.Fatalf("%d bytes were counted, and %d are held", bytes, a.in.bytes)
+			kept, _ := a.Unkept(now.Add(keepWait), 0, 100)
+			a.Keep(now, kept)
+			if a.Peek() != nil {
+				a.Settle(a.Pop())
 			}
+			a.Flush(now)
+			counted := a.in.bytes + a.in.heldBytes
+			for _, c := range slices.Concat(a.in.held, a.in.early) {
+				counted -= cost(c.chunk)
+			}
+			for _, m := range a.in.whole {
+				counted -= cost(m)
+			}
+			if a.in.partial != nil {
+				counted -= cost(a.in.partial)
+			}
+			if counted != 0 {
+				t.Fatalf("%d bytes more were counted than are held", counted)
+			}
+			a = Restore(now, cfg, a.Export())
 		}
 	})
 }

@@ -1,8 +1,7 @@
 package datachannel
 
 import (
-	"cmp"
-	"maps"
+	"errors"
 	"slices"
 	"time"
 )
@@ -10,168 +9,194 @@ import (
 const (
 	// window is how many bytes a client may send that have yet to be read. A chunk counts as at least minCost.
 	window, minCost = 256 << 10, 64
-	// maxAhead is in TSNs, and maxGaps is how many gaps one SACK reports.
-	maxAhead, maxGaps = 1 << 10, 128
-	// A SACK waits for the reader for up to maxHold, which is the most that RFC 9260 section 6.2 advises, or for ackEvery chunks.
-	maxHold, ackEvery = 150 * time.Millisecond, 8
+	// maxEarly is in chunks, and maxHeld in bytes.
+	maxEarly, maxHeld = 1 << 10, 4 << 20
+	// A predecessor may have acknowledged lossy chunks beyond a gap. So a gap that only lossy chunks
+	// follow is taken for those, once the client has been told of it lossyReports times and for lossyGapWait.
+	lossyReports, lossyGapWait = 128, 5 * time.Second
+	// stuckWait is twice the longest that a client waits to repeat a chunk.
+	stuckWait = 2 * time.Minute
 )
+
+var errLost = errors.New("a crash has lost a packet that the client cannot send again")
 
 func cost(c *chunk) int { return max(len(c.Data), minCost) }
 
-// receiver puts chunks in order, and makes messages of them. It goes by TSNs alone: without
-// interleaving, a message's fragments are consecutive, and a stream's messages are in that order too.
+// arrival is a chunk that has come. A whole lossy message is read at once, and leaves one with no data.
+type arrival struct {
+	*chunk
+	at time.Time
+	// reliable says that it belongs to a message which waits to be read, and safe that it may be acknowledged.
+	reliable, safe bool
+}
+
+func compareTSN(a *arrival, tsn uint32) int { return int(int32(a.Tsn - tsn)) }
+
+// receiver puts chunks in order, and makes messages of them. Without interleaving, a
+// message's fragments have consecutive TSNs, and a stream's messages are in that order too.
 type receiver struct {
-	// received is the last TSN with no gap before it. early has later chunks, and partial the start of a message.
+	// received is the last TSN with no gap before it, and early has the later chunks, in order.
 	received uint32
-	early    map[uint32]*chunk
-	partial  *chunk
-	// whole has the messages that have yet to be read.
-	whole []*chunk
-	// bytes is the cost of all of those.
+	early    []*arrival
+	// partial is the start of a message, and whole has those that have yet to be read. Each has the TSN of its last fragment.
+	partial *chunk
+	whole   []*chunk
+	// bytes is the cost of early, partial and whole.
 	bytes int
+	// next is the stream and SSN of the next reliable message.
+	next uint32
 
-	// seeking says that received is only a lower bound, since a predecessor may have acknowledged more.
-	seeking bool
+	// held has the reliable chunks after settled and through received, and heldBytes is their cost.
+	settled   Mark
+	held      []*arrival
+	heldBytes int
 
-	// unacked counts the chunks since the last SACK, of which the first came at since. urgent says that one is due even with none.
-	unacked    int
-	since      time.Time
-	urgent     bool
-	advertised int
-	// fragments says that some of those chunks were parts of a larger message, whose start no successor could have again.
-	fragments bool
+	// suspended says that a predecessor's messages may yet be settled. Until then reliable chunks stay in early, wherever they belong.
+	suspended bool
+	// inherited says that a process has crashed on the way, and seeking that it may have acknowledged more than received.
+	inherited, seeking bool
+	// firstLossy is the first such chunk to come here. None is ever repeated, so a predecessor has seen nothing after it.
+	firstLossy *arrival
+	// gapSince is when the reader began to wait for the first gap, or zero.
+	gapSince time.Time
+	acks     acknowledger
+}
+
+// find returns the chunk with a TSN, if that is held or early.
+func (r *receiver) find(tsn uint32) *arrival {
+	for _, list := range [][]*arrival{r.held, r.early} {
+		if i, found := slices.BinarySearchFunc(list, tsn, compareTSN); found {
+			return list[i]
+		}
+	}
+	return nil
 }
 
 // has reports whether a chunk has come before.
-func (r *receiver) has(tsn uint32) bool { return !after(tsn, r.received) || r.early[tsn] != nil }
+func (r *receiver) has(tsn uint32) bool { return !after(tsn, r.received) || r.find(tsn) != nil }
 
 // fits reports whether there is space for a chunk. A client counts small ones for less, so it may overrun the window.
-func (r *receiver) fits(tsn uint32) bool {
-	unblocks := tsn == r.received+1 && len(r.whole) == 0
-	return unblocks || r.bytes < 2*window && len(r.early) < maxAhead && (r.seeking || tsn-r.received <= maxAhead)
+func (r *receiver) fits(c *arrival) bool {
+	unblocks := (c.Tsn == r.received+1 || r.isNext(c)) && len(r.whole) == 0 && !r.suspended
+	return r.heldBytes < maxHeld && (unblocks || r.bytes < 2*window && len(r.early) < maxEarly)
 }
 
-func (r *receiver) add(now time.Time, c *chunk) {
-	if r.unacked == 0 {
-		r.since = now
+// isNext reports that a chunk begins the next reliable message, so that a gap before it can hold only lossy ones.
+// Only after a crash may such a gap stay open.
+func (r *receiver) isNext(c *arrival) bool {
+	return r.inherited && c.reliable && c.Flags&flagBegin != 0 && c.Stream<<16|c.Ssn == r.next
+}
+
+func (r *receiver) insert(c *arrival) {
+	i, _ := slices.BinarySearchFunc(r.early, c.Tsn, compareTSN)
+	r.early, r.bytes = slices.Insert(r.early, i, c), r.bytes+cost(c.chunk)
+}
+
+func (r *receiver) takeEarly() *arrival {
+	c := r.early[0]
+	r.early[0], r.early, r.bytes = nil, r.early[1:], r.bytes-cost(c.chunk)
+	return c
+}
+
+// firstReliable returns the first such chunk in early, or nil.
+func (r *receiver) firstReliable() *arrival {
+	if i := slices.IndexFunc(r.early, func(c *arrival) bool { return c.reliable }); i >= 0 {
+		return r.early[i]
 	}
-	r.unacked++
-	r.fragments = r.fragments || c.Flags&flagsWhole != flagsWhole
-	r.early[c.Tsn], r.bytes = c, r.bytes+cost(c)
-	r.advance()
-}
-
-func (r *receiver) advance() {
-	for r.early[r.received+1] != nil {
-		r.seeking = false
-		r.received++
-		r.assemble(r.received)
-	}
-}
-
-// assemble takes the next chunk from early. One with no data has been read already.
-func (r *receiver) assemble(tsn uint32) {
-	c := r.early[tsn]
-	delete(r.early, tsn)
-	r.bytes -= cost(c)
-	if p := r.partial; p != nil {
-		r.partial, r.bytes = nil, r.bytes-cost(p)
-		if c.Flags&flagBegin == 0 && c.Tsn == p.Tsn+1 {
-			c.Flags, c.Data = c.Flags|flagBegin, append(p.Data, c.Data...)
-		}
-	}
-	if c.Flags&flagBegin != 0 && len(c.Data) > 0 {
-		r.keep(c)
-	}
-}
-
-// keep takes a message, or its start, which has the TSN of its last fragment.
-func (r *receiver) keep(c *chunk) {
-	r.bytes += cost(c)
-	if c.Flags&flagEnd == 0 {
-		r.partial = c
-	} else {
-		r.whole = append(r.whole, c)
-	}
-}
-
-func (r *receiver) earlyTSNs() []uint32 {
-	return slices.SortedFunc(maps.Keys(r.early), func(a, b uint32) int { return cmp.Compare(a-r.received, b-r.received) })
-}
-
-// isOldestOpen takes a chunk that has come again. A client that hears nothing repeats its oldest open chunk, but pion also probes with its newest.
-func (r *receiver) isOldestOpen(tsn uint32) bool {
-	tsns := r.earlyTSNs()
-	reliable := func(later uint32) bool { return r.early[later].Data != nil }
-	return len(tsns) > 0 && tsn == tsns[0] && slices.ContainsFunc(tsns[1:], reliable)
+	return nil
 }
 
 // skipThrough takes the word that nothing more will come up to a TSN.
 func (r *receiver) skipThrough(last uint32) {
-	r.urgent = true
-	if after(r.received, last) {
-		return
+	if after(last, r.received) {
+		r.received, r.gapSince = last, time.Time{}
 	}
-	for _, tsn := range r.earlyTSNs() {
-		if !after(tsn, last) {
-			r.assemble(tsn)
-		}
-	}
-	r.received, r.seeking = last, false
-	r.advance()
 }
 
-// skipGap gives up on what lies before the first early chunk.
-func (r *receiver) skipGap() { r.skipThrough(r.earlyTSNs()[0] - 1) }
+// step returns the next chunk that no gap holds up, or nil.
+func (r *receiver) step() *arrival {
+	if len(r.early) == 0 || r.suspended && r.early[0].reliable {
+		return nil
+	}
+	if after(r.early[0].Tsn, r.received+1) {
+		first := r.firstReliable()
+		if first == nil || !r.isNext(first) || r.suspended {
+			return nil
+		}
+		r.skipThrough(first.Tsn - 1)
+	}
+	c := r.takeEarly()
+	r.skipThrough(c.Tsn)
+	if c.reliable {
+		r.held, r.heldBytes = append(r.held, c), r.heldBytes+cost(c.chunk)
+	}
+	return c
+}
 
-func (r *receiver) pop() {
-	r.bytes -= cost(r.whole[0])
-	r.whole[0], r.whole = nil, r.whole[1:]
-	r.urgent = r.urgent || r.free() >= r.advertised+window/4
+// release undoes the holding of what step has just returned.
+func (r *receiver) release(c *arrival) {
+	r.held, r.heldBytes = r.held[:len(r.held)-1], r.heldBytes-cost(c.chunk)
+	c.reliable, r.acks.fresh = false, true
+}
+
+// assemble takes what step has returned. It returns the message that this begins or continues, or nil.
+func (r *receiver) assemble(c *arrival) (*chunk, error) {
+	m := r.partial
+	if m != nil {
+		r.partial, r.bytes = nil, r.bytes-cost(m)
+	}
+	switch {
+	case len(c.Data) == 0:
+		return nil, nil
+	case c.Flags&flagBegin != 0:
+		m = &chunk{Stream: c.Stream, Ssn: c.Ssn, Protocol: c.Protocol, Data: slices.Clip(c.Data)}
+	case m != nil && c.Tsn == m.Tsn+1:
+		m.Data = append(m.Data, c.Data...)
+	default:
+		return nil, nil
+	}
+	m.Tsn, m.Flags = c.Tsn, c.Flags
+	if ordered := c.Flags&flagUnordered == 0; r.inherited && c.reliable && ordered && c.Stream == r.next>>16 && c.Ssn != r.next&0xffff {
+		return nil, errLost
+	}
+	if c.Flags&flagEnd == 0 {
+		r.partial, r.bytes = m, r.bytes+cost(m)
+	}
+	return m, nil
+}
+
+// offer has a whole message wait to be read.
+func (r *receiver) offer(m *chunk) {
+	r.whole, r.bytes, r.next = append(r.whole, m), r.bytes+cost(m), following(m)
+}
+
+// following returns the stream and SSN of the message after one.
+func following(m *chunk) uint32 { return m.Stream<<16 | (m.Ssn+1)&0xffff }
+
+func (r *receiver) pop() Mark {
+	m := r.whole[0]
+	r.whole[0], r.whole, r.bytes = nil, r.whole[1:], r.bytes-cost(m)
+	r.acks.urgent = r.acks.urgent || r.free() >= r.acks.advertised+window/4
+	return markAt(m.Tsn, following(m))
 }
 
 func (r *receiver) free() int { return max(window-r.bytes, 0) }
 
-func (r *receiver) deadline() time.Time {
-	if r.unacked == 0 || r.seeking {
-		return time.Time{}
+// watchGap deals with a gap that a crash may have left open for good.
+func (r *receiver) watchGap(now time.Time) error {
+	if !r.inherited || r.suspended || len(r.early) == 0 || len(r.whole) > 0 {
+		r.gapSince = time.Time{}
+		return nil
 	}
-	return r.since.Add(maxHold)
-}
-
-// acknowledge sends a SACK if one is due. Safe says that all messages that were read would outlast this process.
-func (r *receiver) acknowledge(now time.Time, safe bool, out *packer) {
-	waited := r.unacked >= ackEvery || !now.Before(r.deadline())
-	due := r.urgent
-	if r.unacked > 0 {
-		due = waited || safe && len(r.whole) == 0
+	lossyOnly := r.firstReliable() == nil
+	predecessors := r.firstLossy != nil && after(r.firstLossy.Tsn, r.received)
+	switch waited := now.Sub(r.gapSince); {
+	case r.gapSince.IsZero() || lossyOnly && r.seeking:
+		r.gapSince = now
+	case lossyOnly && predecessors && len(r.early) >= lossyReports && waited >= lossyGapWait:
+		r.skipThrough(r.early[0].Tsn - 1)
+	case !lossyOnly && now.Sub(r.firstReliable().at) >= stuckWait && waited >= stuckWait:
+		return errLost
 	}
-	if due {
-		r.sack(out)
-	}
-}
-
-// keepPace acknowledges every second chunk of a large message at once. Chromium sends at most four packets for each SACK.
-func (r *receiver) keepPace(out *packer) {
-	if r.fragments && r.unacked >= 2 {
-		r.sack(out)
-		out.flush()
-	}
-}
-
-func (r *receiver) sack(out *packer) {
-	if r.seeking {
-		return
-	}
-	var gaps []uint32
-	for _, tsn := range r.earlyTSNs() {
-		offset, last := tsn-r.received, len(gaps)-1
-		if last >= 0 && gaps[last]&0xffff+1 == offset {
-			gaps[last]++
-		} else if len(gaps) < maxGaps && offset <= maxAhead {
-			gaps = append(gaps, offset<<16|offset)
-		}
-	}
-	r.unacked, r.urgent, r.fragments, r.advertised = 0, false, false, r.free()
-	out.add(typeSack, 0, words(r.received, uint32(r.advertised), uint32(len(gaps))<<16), words(gaps...))
+	return nil
 }

@@ -2,6 +2,7 @@ package datachannel
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -12,14 +13,14 @@ import (
 const lead = 1 << 14
 
 // Summary returns some dozens of bytes from which a successor can go on after a crash. That skips to ceilings that this process
-// has stayed below, and learns from the client's retransmissions how far it has been acknowledged.
+// has stayed below, and reads on from the last mark that was settled.
 func (a *Association) Summary() *livekitpb.Association {
 	a.promised, a.changed = a.out.next(), false
 	ahead := uint32(lead)
 	if a.leaping { // Nothing has been sent yet, and the client could not follow a row of leaps at once.
 		ahead = 0
 	}
-	state := &livekitpb.Association{OwnTag: a.ownTag, PeerTag: a.packets.tag, NextTsn: a.promised + ahead, Received: a.in.received}
+	state := &livekitpb.Association{OwnTag: a.ownTag, PeerTag: a.packets.tag, NextTsn: a.promised + ahead, Received: a.in.settled.tsn(), Settled: uint64(a.in.settled)}
 	for _, c := range a.channels {
 		state.Channels = append(state.Channels, &channel{Stream: c.Stream, Label: c.Label, NextSsn: (c.NextSsn + ahead) & 0xffff})
 	}
@@ -29,17 +30,14 @@ func (a *Association) Summary() *livekitpb.Association {
 // Outgrown reports that another Summary is due.
 func (a *Association) Outgrown() bool { return a.changed || a.out.next()-a.promised > lead/4 }
 
-// Export returns the whole state, from which a successor goes on with no loss. The association must not be used afterwards.
+// Export returns the whole state, so that the client need repeat nothing. The association must not be used afterwards.
 func (a *Association) Export() *livekitpb.Association {
 	state := &livekitpb.Association{
 		OwnTag: a.ownTag, PeerTag: a.packets.tag, Channels: a.channels, NextTsn: a.out.next(), Received: a.in.received,
-		Exact: true, Leaping: a.leaping, Seeking: a.in.seeking, Inherited: a.inherited, Incoming: slices.Clone(a.in.whole),
+		Settled: uint64(a.in.settled), Exact: true, Leaping: a.leaping, Seeking: a.in.seeking, Inherited: a.in.inherited,
 	}
-	if a.in.partial != nil {
-		state.Incoming = append(state.Incoming, a.in.partial)
-	}
-	for _, tsn := range a.in.earlyTSNs() {
-		state.Incoming = append(state.Incoming, a.in.early[tsn])
+	for _, c := range slices.Concat(a.in.held, a.in.early) {
+		state.Incoming = append(state.Incoming, c.chunk)
 	}
 	for _, o := range a.out.queue {
 		state.Outgoing = append(state.Outgoing, o.chunk)
@@ -47,22 +45,20 @@ func (a *Association) Export() *livekitpb.Association {
 	return state
 }
 
-// Restore goes on from what Summary or Export has returned.
-func Restore(cfg Config, state *livekitpb.Association) *Association {
+// Restore goes on from what Summary or Export has returned. No reliable message can be read until [Association.Resume].
+func Restore(now time.Time, cfg Config, state *livekitpb.Association) *Association {
 	state = proto.CloneOf(state)
 	a := New(cfg)
 	a.ownTag, a.packets.tag, a.channels, a.established, a.changed = state.OwnTag, state.PeerTag, state.Channels, true, true
 	if !state.Exact {
 		state.Leaping, state.Seeking, state.Inherited, state.Outgoing = true, true, true, []*chunk{{}}
 	}
-	a.leaping, a.inherited = state.Leaping, state.Inherited
-	a.in.received, a.in.seeking, a.in.urgent = state.Received, state.Seeking, true
+	r := &a.in
+	a.leaping, r.inherited, r.seeking, r.suspended = state.Leaping, state.Inherited, state.Seeking, true
+	r.acks.urgent = true
+	r.received, r.settled, r.next = state.Received, Mark(state.Settled), uint32(state.Settled)
 	for _, c := range state.Incoming {
-		if after(c.Tsn, state.Received) {
-			a.in.early[c.Tsn], a.in.bytes = c, a.in.bytes+cost(c)
-		} else {
-			a.in.keep(c)
-		}
+		r.insert(a.arrive(now, c))
 	}
 	a.out = newSender(state.NextTsn - uint32(len(state.Outgoing)))
 	for _, c := range state.Outgoing {

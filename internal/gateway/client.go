@@ -43,7 +43,7 @@ func decode(encoded []byte, m *signalpb.ClientMessage) error {
 	}
 	// Only a gateway's own calls may say these.
 	if message := m.GetRequest().GetChange().GetMessage(); message != nil {
-		message.Sequence, message.SpeaksFor = 0, ""
+		message.Sequence, message.SpeaksFor, message.Mark = 0, "", 0
 	}
 	return err
 }

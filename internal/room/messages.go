@@ -10,7 +10,9 @@ import (
 )
 
 func (d decision) message(message *signalpb.AppMessage) *signalpb.Error {
-	if refusal := needs(MaySend(d.grants), "message"); refusal != nil {
+	// A gateway's call logs how far it has read, also where all that it has read was refused.
+	onlyMarks := message.GetMark() != 0 && message.GetTo() == d.self && len(message.GetData()) == 0
+	if refusal := needs(MaySend(d.grants) || onlyMarks, "message"); refusal != nil {
 		return refusal
 	}
 	limit, size := MaxMessage, len(message.GetTopic())+len(message.GetData())+len(message.GetSpeaksFor())

@@ -23,6 +23,10 @@ var unitMutants = []struct {
 	{"a stall empties the sockets", "media/plane", "TestNoCoreSendsAfterAStallUntilItHearsFromAClient", edits{mutate.Skip("stalled-socket")}},
 	{"a stall empties the inboxes", "media/plane", "TestNoCoreSendsAfterAStallUntilItHearsFromAClient", edits{mutate.Value("stalled-inbox", "part.closed")}},
 
+	{"a gateway acknowledges only what has committed", "livekit/rtc", "TestACrashInAStoreOutageLosesNoPacket", edits{mutate.Statement("withhold-sack", "c.safe = true")}},
+	{"a token's position is before her notes", "livekit/rtc", "TestACrashLosesNoPacketOfWhichOnlyTheStartHasCome", edits{mutate.Statement("notes-position", "state.Connections[0].Resume.Position = state.Delivered")}},
+	{"a successor outranks what its feed has shown", "livekit/rtc", "TestASuccessorOutranksAPredecessorWhoseRequestCommitsLate", edits{mutate.Skip("outrank-feed")}},
+
 	{"an added slot without an SSRC gets no block", "media/index", "TestAddedSlotsThatFindNoSSRCSendNothing", edits{mutate.False("no-block-without-ssrc")}},
 	{"a drain brings the time of a new stream", "media", "TestANewStreamOfRepairsKeepsItsTimeThroughADrain", edits{mutate.False("export-time")}},
 	{"a drain hands over what a pacer holds", "media", "TestADrainSkipsNothingThatAThinLinkStillAwaits", edits{mutate.False("give-backlog")}},

@@ -8,7 +8,7 @@
 
 **Cause.** The next gateway waited for her SDK to repeat those, for as long as it waits after any resume.
 
-**Fix.** After a crash it waits for 2 s. The finder's scene then had every later packet within its 5.5 s.
+**Fix.** After a crash it waits for 2 s. The finder's scene then had every later packet within its 5.5 s. That wait went again once [a crash lost no packet](../acknowledging-commits.md).
 
 ## 2515: a crash in a negotiation is a rejoin (open)
 

@@ -29,7 +29,7 @@ type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// First that on which the client sends, and then any other.
 	Connections []*PeerConnection `protobuf:"bytes,1,rep,name=connections,proto3" json:"connections,omitempty"`
-	// The number of the client's last reliable packet that the room has decided. In a Handover, that of the last to have had its turn.
+	// The number of the client's last reliable packet that the room has decided.
 	Committed    uint32         `protobuf:"varint,3,opt,name=committed,proto3" json:"committed,omitempty"`
 	Publications []*Publication `protobuf:"bytes,4,rep,name=publications,proto3" json:"publications,omitempty"`
 	// That of the last track to be announced.
@@ -47,7 +47,9 @@ type Call struct {
 	Restricted bool      `protobuf:"varint,12,opt,name=restricted,proto3" json:"restricted,omitempty"`
 	Audience   *Audience `protobuf:"bytes,13,opt,name=audience,proto3" json:"audience,omitempty"`
 	// By track: whether the app's server has subscribed her, or unsubscribed her.
-	Orders        map[uint32]bool `protobuf:"bytes,14,rep,name=orders,proto3" json:"orders,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Orders map[uint32]bool `protobuf:"bytes,14,rep,name=orders,proto3" json:"orders,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The feed's position short of any message that the client may lack.
+	Delivered     uint64 `protobuf:"varint,15,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,9 +175,16 @@ func (x *Call) GetOrders() map[uint32]bool {
 	return nil
 }
 
+func (x *Call) GetDelivered() uint64 {
+	if x != nil {
+		return x.Delivered
+	}
+	return 0
+}
+
 type PeerConnection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Its position is that of the feed, short of any message that the client may lack.
+	// Its position is that of the feed, short of any message that the client may lack, and of any note of hers that is still needed.
 	Resume *signalpb.Resume `protobuf:"bytes,1,opt,name=resume,proto3" json:"resume,omitempty"`
 	// Of the certificates of the first gateway, and of the client.
 	Fingerprint       []byte       `protobuf:"bytes,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
@@ -351,14 +360,16 @@ type Association struct {
 	Received uint32 `protobuf:"varint,5,opt,name=received,proto3" json:"received,omitempty"`
 	// Without this, the next TSN and SSNs are only ceilings, and the client may have come further than received.
 	Exact bool `protobuf:"varint,6,opt,name=exact,proto3" json:"exact,omitempty"`
-	// What the client has yet to acknowledge, and what has been received and not read.
+	// What the client has yet to acknowledge, and what has been received and not settled.
 	Outgoing []*Association_Chunk `protobuf:"bytes,7,rep,name=outgoing,proto3" json:"outgoing,omitempty"`
 	Incoming []*Association_Chunk `protobuf:"bytes,8,rep,name=incoming,proto3" json:"incoming,omitempty"`
 	// The association itself began from ceilings, and has yet to tell the client of them, or to learn where that is.
 	Leaping bool `protobuf:"varint,9,opt,name=leaping,proto3" json:"leaping,omitempty"`
 	Seeking bool `protobuf:"varint,10,opt,name=seeking,proto3" json:"seeking,omitempty"`
 	// It has begun so at some time.
-	Inherited     bool `protobuf:"varint,11,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	Inherited bool `protobuf:"varint,11,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	// The mark before which no message of the client's is needed any more.
+	Settled       uint64 `protobuf:"fixed64,12,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +479,13 @@ func (x *Association) GetInherited() bool {
 		return x.Inherited
 	}
 	return false
+}
+
+func (x *Association) GetSettled() uint64 {
+	if x != nil {
+		return x.Settled
+	}
+	return 0
 }
 
 type Publication struct {
@@ -640,10 +658,8 @@ type Handover struct {
 	// Unset in the question.
 	Call *Call `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
 	// One for each connection.
-	Stays []*signalpb.Recalled `protobuf:"bytes,3,rep,name=stays,proto3" json:"stays,omitempty"`
-	// The client's reliable packets that have been acknowledged and are not known to have committed, in order.
-	Packets       [][]byte      `protobuf:"bytes,4,rep,name=packets,proto3" json:"packets,omitempty"`
-	Updates       []*UpdateSelf `protobuf:"bytes,5,rep,name=updates,proto3" json:"updates,omitempty"`
+	Stays         []*signalpb.Recalled `protobuf:"bytes,3,rep,name=stays,proto3" json:"stays,omitempty"`
+	Updates       []*UpdateSelf        `protobuf:"bytes,5,rep,name=updates,proto3" json:"updates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -695,13 +711,6 @@ func (x *Handover) GetCall() *Call {
 func (x *Handover) GetStays() []*signalpb.Recalled {
 	if x != nil {
 		return x.Stays
-	}
-	return nil
-}
-
-func (x *Handover) GetPackets() [][]byte {
-	if x != nil {
-		return x.Packets
 	}
 	return nil
 }
@@ -861,7 +870,7 @@ var File_livekitpb_call_proto protoreflect.FileDescriptor
 
 const file_livekitpb_call_proto_rawDesc = "" +
 	"\n" +
-	"\x14livekitpb/call.proto\x12\x0flantern.livekit\x1a\x13livekitpb/rtc.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xf3\x04\n" +
+	"\x14livekitpb/call.proto\x12\x0flantern.livekit\x1a\x13livekitpb/rtc.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\x91\x05\n" +
 	"\x04Call\x12A\n" +
 	"\vconnections\x18\x01 \x03(\v2\x1f.lantern.livekit.PeerConnectionR\vconnections\x12\x1c\n" +
 	"\tcommitted\x18\x03 \x01(\rR\tcommitted\x12@\n" +
@@ -880,7 +889,8 @@ const file_livekitpb_call_proto_rawDesc = "" +
 	"restricted\x18\f \x01(\bR\n" +
 	"restricted\x125\n" +
 	"\baudience\x18\r \x01(\v2\x19.lantern.livekit.AudienceR\baudience\x129\n" +
-	"\x06orders\x18\x0e \x03(\v2!.lantern.livekit.Call.OrdersEntryR\x06orders\x1a9\n" +
+	"\x06orders\x18\x0e \x03(\v2!.lantern.livekit.Call.OrdersEntryR\x06orders\x12\x1c\n" +
+	"\tdelivered\x18\x0f \x01(\x04R\tdelivered\x1a9\n" +
 	"\vOrdersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\x02\x10\x03\"\xb9\x02\n" +
@@ -896,7 +906,7 @@ const file_livekitpb_call_proto_rawDesc = "" +
 	"\twrite_key\x18\x01 \x01(\fR\bwriteKey\x12\x19\n" +
 	"\bread_key\x18\x02 \x01(\fR\areadKey\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\x04R\x04next\x12\x1a\n" +
-	"\breceived\x18\x04 \x01(\x04R\breceived\"\x82\x05\n" +
+	"\breceived\x18\x04 \x01(\x04R\breceived\"\x9c\x05\n" +
 	"\vAssociation\x12\x17\n" +
 	"\aown_tag\x18\x01 \x01(\aR\x06ownTag\x12\x19\n" +
 	"\bpeer_tag\x18\x02 \x01(\aR\apeerTag\x12@\n" +
@@ -909,7 +919,8 @@ const file_livekitpb_call_proto_rawDesc = "" +
 	"\aleaping\x18\t \x01(\bR\aleaping\x12\x18\n" +
 	"\aseeking\x18\n" +
 	" \x01(\bR\aseeking\x12\x1c\n" +
-	"\tinherited\x18\v \x01(\bR\tinherited\x1aR\n" +
+	"\tinherited\x18\v \x01(\bR\tinherited\x12\x18\n" +
+	"\asettled\x18\f \x01(\x06R\asettled\x1aR\n" +
 	"\aChannel\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x19\n" +
@@ -933,13 +944,12 @@ const file_livekitpb_call_proto_rawDesc = "" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x14\n" +
 	"\x05track\x18\x02 \x01(\rR\x05track\x12\x12\n" +
 	"\x04ssrc\x18\x03 \x01(\rR\x04ssrc\x12\x10\n" +
-	"\x03mid\x18\x04 \x01(\tR\x03mid\"\xd2\x01\n" +
+	"\x03mid\x18\x04 \x01(\tR\x03mid\"\xbe\x01\n" +
 	"\bHandover\x12\x14\n" +
 	"\x05asker\x18\x01 \x01(\x06R\x05asker\x12)\n" +
 	"\x04call\x18\x02 \x01(\v2\x15.lantern.livekit.CallR\x04call\x12.\n" +
-	"\x05stays\x18\x03 \x03(\v2\x18.lantern.signal.RecalledR\x05stays\x12\x18\n" +
-	"\apackets\x18\x04 \x03(\fR\apackets\x125\n" +
-	"\aupdates\x18\x05 \x03(\v2\x1b.lantern.livekit.UpdateSelfR\aupdatesJ\x04\b\x06\x10\aB0Z.github.com/lanternwork/lantern/proto/livekitpbb\x06proto3"
+	"\x05stays\x18\x03 \x03(\v2\x18.lantern.signal.RecalledR\x05stays\x125\n" +
+	"\aupdates\x18\x05 \x03(\v2\x1b.lantern.livekit.UpdateSelfR\aupdatesJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aB0Z.github.com/lanternwork/lantern/proto/livekitpbb\x06proto3"
 
 var (
 	file_livekitpb_call_proto_rawDescOnce sync.Once

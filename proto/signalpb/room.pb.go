@@ -3775,10 +3775,12 @@ type AppMessage struct {
 	ToIdentities []string `protobuf:"bytes,600,rep,name=to_identities,json=toIdentities,proto3" json:"to_identities,omitempty"`
 	// The worker sets it: the other recipients of such a request.
 	AlsoTo []uint32 `protobuf:"varint,601,rep,packed,name=also_to,json=alsoTo,proto3" json:"also_to,omitempty"`
-	// The next two are taken only from a gateway's call. This is the number that a LiveKit client has given its packet.
+	// The next three are taken only from a gateway's call. This is the number that a LiveKit client has given its packet.
 	Sequence uint32 `protobuf:"varint,602,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The identity under which an agent sends it, as it does somebody's transcript.
-	SpeaksFor     string `protobuf:"bytes,603,opt,name=speaks_for,json=speaksFor,proto3" json:"speaks_for,omitempty"`
+	SpeaksFor string `protobuf:"bytes,603,opt,name=speaks_for,json=speaksFor,proto3" json:"speaks_for,omitempty"`
+	// The place in her data channel from which another gateway would read on, once this has committed.
+	Mark          uint64 `protobuf:"fixed64,604,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3860,6 +3862,13 @@ func (x *AppMessage) GetSpeaksFor() string {
 		return x.SpeaksFor
 	}
 	return ""
+}
+
+func (x *AppMessage) GetMark() uint64 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
 }
 
 type End struct {
@@ -4540,7 +4549,7 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\" \n" +
 	"\bMetadata\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\tR\x05value\"\xc3\x01\n" +
+	"\x05value\x18\x01 \x01(\tR\x05value\"\xd8\x01\n" +
 	"\n" +
 	"AppMessage\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x12\n" +
@@ -4550,7 +4559,8 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\aalso_to\x18\xd9\x04 \x03(\rR\x06alsoTo\x12\x1b\n" +
 	"\bsequence\x18\xda\x04 \x01(\rR\bsequence\x12\x1e\n" +
 	"\n" +
-	"speaks_for\x18\xdb\x04 \x01(\tR\tspeaksFor\"\x9b\x01\n" +
+	"speaks_for\x18\xdb\x04 \x01(\tR\tspeaksFor\x12\x13\n" +
+	"\x04mark\x18\xdc\x04 \x01(\x06R\x04mark\"\x9b\x01\n" +
 	"\x03End\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.lantern.signal.End.ReasonR\x06reason\"`\n" +
 	"\x06Reason\x12\x16\n" +

@@ -57,7 +57,9 @@ type Delegate struct {
 	open       []*request
 	attachment uint32
 	counter    uint64
-	guest      bool
+	// decided is the participant's highest counter in the feed.
+	decided uint64
+	guest   bool
 	// position is how far the feed has come, and ticket is the newest Attached's.
 	position uint64
 	ticket   []byte

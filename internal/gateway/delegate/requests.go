@@ -74,7 +74,11 @@ func (d *Delegate) takeRefusal(refusal *signalpb.Refusal) {
 // takeAnswers decides the requests that a feed answers, and with each of them all earlier ones.
 func (d *Delegate) takeAnswers(feed *signalpb.Feed) {
 	for _, event := range feed.GetEvents() {
-		for event.GetActor() == d.resume.GetParticipant() && len(d.open) > 0 && d.open[0].counter <= event.GetCounter() {
+		if event.GetActor() != d.resume.GetParticipant() {
+			continue
+		}
+		d.decided = max(d.decided, event.GetCounter())
+		for len(d.open) > 0 && d.open[0].counter <= event.GetCounter() {
 			r := d.open[0]
 			d.open = slices.Delete(d.open, 0, 1)
 			switch {

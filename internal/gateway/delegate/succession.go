@@ -33,7 +33,11 @@ func (d *Delegate) SendHandover(encoded []byte) {
 
 // Outrank makes the next counters far higher than a predecessor's. Once one of them has committed, the room takes that
 // one's requests for decided. Two who outrank the same predecessor get different counters, so one of them outranks the other.
-func (d *Delegate) Outrank(counter uint64) { d.counter = (counter>>32+1)<<32 + rand.Uint64N(1<<31) }
+// A counter that the feed has shown counts too, since it may have committed after the one that is given.
+func (d *Delegate) Outrank(counter uint64) {
+	counter = max(counter, d.decided) //mutant:outrank-feed
+	d.counter = (counter>>32+1)<<32 + rand.Uint64N(1<<31)
+}
 
 // Outranked reports whether a message shows that a successor's request has committed.
 func (d *Delegate) Outranked(m *signalpb.ServerMessage) bool {

@@ -11,6 +11,9 @@ import (
 // packetTopic is that of a message which holds a whole DataPacket, such as part of an RPC or of a stream.
 const packetTopic = prefix + "packet"
 
+// NoteTopic is that of a message from a client to herself, in which her gateway logs what it has read of her data channel.
+const NoteTopic = prefix + "note"
+
 // Message returns a packet as a room's message. An app's own bytes keep their topic, so that clients of either protocol can read them.
 func Message(packet *livekitpb.DataPacket) (topic string, data []byte) {
 	user := packet.GetUser()

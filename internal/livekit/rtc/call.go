@@ -71,7 +71,7 @@ func newCall(server *Server, h *hello, main, receiver *delegate.Delegate, has *s
 	if receiver != main {
 		c.down = s.newConnection(receiver, c.messages, true)
 	}
-	c.messages.from = c.connections()
+	c.messages.from = c.up
 	c.profile = &profile{stay: s, changes: s.newQueue(main)}
 	c.publications = &publications{stay: s, changes: c.up.changes}
 	c.publications.inheritAudience()
@@ -174,7 +174,7 @@ func (c *call) catchUp() (next time.Time) {
 	}
 	next = datachannel.Earliest(next, c.deliveries.flush(now))
 	for _, conn := range c.connections() {
-		next = datachannel.Earliest(next, conn.channels.Flush(now, c.messages.outbox.empty()))
+		next = datachannel.Earliest(next, conn.channels.Flush(now))
 	}
 	return next
 }

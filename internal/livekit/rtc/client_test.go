@@ -2,6 +2,7 @@ package rtc
 
 import (
 	"bytes"
+	"errors"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -34,14 +35,17 @@ func (b *bench) connect() {
 		return records, &livekitpb.Association{OwnTag: uint32(own), PeerTag: uint32(peer), NextTsn: 1, Exact: true, Channels: channels}
 	}
 	records, state := end(1, 2)
-	b.up.records, b.up.channels, b.up.described = records, datachannel.Restore(b.up.channelConfig(), state), &signalpb.Transport{}
+	b.up.records, b.up.channels, b.up.described = records, datachannel.Restore(time.Now(), b.up.channelConfig(), state), &signalpb.Transport{}
 	c := new(dataClient)
 	c.records, state = end(2, 1)
-	c.channels = datachannel.Restore(datachannel.Config{
+	c.channels = datachannel.Restore(time.Now(), datachannel.Config{
 		Lossy: lossyLabel, MaxMessage: maxPacket, ReceiveLossy: func([]byte) {},
 		Write: func(packet []byte) { c.outbound = append(c.outbound, c.records.Seal(packet)) },
 	}, state)
 	b.client = c
+	if err := errors.Join(b.up.channels.Resume(), c.channels.Resume()); err != nil {
+		b.Fatal(err)
+	}
 }
 
 func (c *dataClient) send(packet *livekitpb.DataPacket) {
@@ -71,7 +75,7 @@ func (b *bench) carry() {
 		}
 		c.got = append(c.got, packet)
 	}
-	c.channels.Flush(time.Now(), true)
+	c.channels.Flush(time.Now())
 	for _, datagram := range c.outbound {
 		b.queue(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Dtls{Dtls: datagram}})
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwork/lantern/internal/media/handshake"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/sdp"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -68,7 +69,7 @@ func (s *stay) newConnection(session *delegate.Delegate, ms *messages, opensChan
 
 func (c *connection) channelConfig() datachannel.Config {
 	cfg := datachannel.Config{
-		Lossy: lossyLabel, MaxMessage: maxPacket, ReceiveLossy: c.messages.takeLossy, Follows: c.messages.follows,
+		Lossy: lossyLabel, MaxMessage: maxPacket, ReceiveLossy: c.messages.takeLossy,
 		Write: func(packet []byte) { c.session.SendDTLS(c.records.Seal(packet)) },
 	}
 	if c.opensChannels {
@@ -170,9 +171,14 @@ func (c *connection) receive(datagram []byte) {
 	case protocol.ContentType(datagram[0]) == protocol.ContentTypeHandshake && !c.channels.Established():
 		c.sendLastFlight()
 	default:
+		// Clients send their packets on the connection that they offer. Until a call can move, no gateway could use what they repeat.
+		c.channels.Withholds = c.channels.Withholds || !c.opensChannels && c.version() >= version.MovingCalls
 		packets, err := c.records.Open(datagram)
 		for _, packet := range packets {
 			err = cmp.Or(c.channels.Receive(time.Now(), packet), err)
+		}
+		for c.opensChannels && c.channels.Peek() != nil {
+			c.channels.Pop()
 		}
 		c.closed = err != nil
 		if len(packets) > 0 {
@@ -206,7 +212,7 @@ func (c *connection) tick() (answered bool) {
 	}
 	if c.silence >= deadTicks && c.socket != nil {
 		c.end(rejoin(livekitpb.DisconnectReason_CONNECTION_TIMEOUT, "the client's data channels do not answer"))
-	} else if c.silence >= probeTicks || c.channels.Doubtful() || c.hello.isBot() {
+	} else if c.silence >= probeTicks || c.hello.isBot() {
 		c.channels.Probe()
 	}
 	return answered

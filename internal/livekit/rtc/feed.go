@@ -55,7 +55,7 @@ func (c *call) take(conn *connection, m *signalpb.ServerMessage) {
 
 func (c *call) takeMessage(event *signalpb.Event) {
 	if event.GetActor() == c.self.GetId() {
-		c.messages.noteCommitted(event.GetMessage())
+		c.messages.noteCommitted(event)
 	} else if order := model.OrderIn(event, c.self.GetId()); order != nil {
 		c.subscriptions.order(order)
 	} else {

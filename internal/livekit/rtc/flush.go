@@ -31,10 +31,8 @@ func (ms *messages) serveFlush(now time.Time) time.Time {
 		return time.Time{}
 	}
 	over := now.Sub(f.asked) >= flushLife
-	closed := !over && (ms.from[0].channels.Deaf || ms.settled() && ms.silence() >= shortQuiet || now.Sub(f.began) >= flushPatience)
-	for _, conn := range ms.from {
-		conn.channels.Deaf = closed
-	}
+	closed := !over && (ms.from.channels.Deaf || ms.settled() && ms.silence() >= shortQuiet || now.Sub(f.began) >= flushPatience)
+	ms.from.channels.Deaf = closed
 	switch {
 	case over:
 		ms.flush = nil

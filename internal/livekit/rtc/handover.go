@@ -38,7 +38,7 @@ func sealContext(room, identity string) []byte { return []byte("call\x00" + room
 // sealedSummary returns nil for a call that cannot move.
 func (c *call) sealedSummary() []byte {
 	summary := c.describe(false)
-	c.deliveries.saved = summary.Connections[0].Resume.Position
+	c.deliveries.saved = summary.Delivered
 	if !c.movable() {
 		return nil
 	}
@@ -54,10 +54,11 @@ func (c *call) describe(whole bool) *livekitpb.Call {
 	for _, conn := range c.connections() {
 		state.Connections = append(state.Connections, conn.describe(whole))
 	}
-	state.Connections[0].Resume.Position = c.deliveries.before(c.deliveries.sent, c.deliveries.held)
+	state.Delivered = c.deliveries.before(c.deliveries.sent, c.deliveries.held)
+	state.Connections[0].Resume.Position = min(state.Delivered, c.messages.notesFrom()) //mutant:notes-position
 	if whole {
 		state.Restricted, state.Audience = c.publications.restricted, c.publications.audience
-		state.Committed, state.Connections[0].Resume.Position = c.messages.order.last, max(c.deliveries.before(c.deliveries.held), c.deliveries.had)
+		state.Delivered = max(c.deliveries.before(c.deliveries.held), c.deliveries.had)
 	}
 	if n.last != nil {
 		state.Answers, state.ClientUfrag = n.last.Earlier()+1, n.last.Ufrag
@@ -96,20 +97,13 @@ func (c *connection) describe(whole bool) *livekitpb.PeerConnection {
 
 // handOver gives the call to a gateway that asks for it, and ends it here.
 func (c *call) handOver(encoded []byte) {
-	// The feed would not show the next gateway whether such a packet has committed. The question will be repeated.
-	unnumbered := func(l *letter) bool {
-		return l.packet.GetKind() == livekitpb.DataPacket_RELIABLE && l.packet.GetSequence() == 0
-	}
-	asker, outbox := askerOf(encoded), c.messages.outbox
-	if asker == 0 || !c.movable() || slices.ContainsFunc(outbox.letters[:min(outbox.asked, len(outbox.letters))], unnumbered) {
+	asker := askerOf(encoded)
+	if asker == 0 || !c.movable() {
 		return
 	}
 	answer := &livekitpb.Handover{Asker: asker, Call: c.describe(true), Updates: c.profile.open}
 	for _, conn := range c.connections() {
 		answer.Stays = append(answer.Stays, c.recalled(conn))
-	}
-	for _, packet := range slices.Concat(c.messages.inherited, outbox.packets(), c.messages.order.waiting()) {
-		answer.Packets = append(answer.Packets, session.Encode(packet))
 	}
 	c.handover = handover{asker, session.Encode(answer)}
 	c.session.SendHandover(c.handover.answer)

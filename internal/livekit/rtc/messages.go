@@ -23,15 +23,14 @@ const (
 	gapTicks = 2 * pingTimeout
 	// repeatWait is how long after a resume it may take to send those.
 	repeatWait = gapTicks * tick
-	// crashWait takes its place after a crash, for each of the client's connections. Most gaps are then packets that no SDK has any more.
-	crashWait = 2 * time.Second
 )
 
 // messages carries packets from the client's data channels to the room.
 type messages struct {
 	*stay
-	from   []*connection
+	from   *connection
 	outbox *outbox
+	ledger ledger
 	order  sequencer
 	// gap counts the ticks for which order has waited for a packet.
 	gap int
@@ -41,9 +40,8 @@ type messages struct {
 	paused time.Time
 	// lossyLimit is looser than the room's, and only spares the work on a flood.
 	lossyLimit *rate.Limiter
-	// inherited has the packets that an earlier gateway had acknowledged. Nothing is asked for while that one's requests may yet commit.
-	inherited []*livekitpb.DataPacket
-	fencing   bool
+	// fencing says that an earlier gateway's requests may yet commit. Nothing is asked for meanwhile.
+	fencing bool
 	// flush is nil unless a move waits for her packets. Those that SCTP holds are then not paced.
 	flush *flush
 }
@@ -57,27 +55,34 @@ func (ms *messages) read(now time.Time) (next time.Time) {
 	if !ms.outbox.empty() {
 		ms.busy = now
 	}
-	flushDue := ms.serveFlush(now)
-	for _, conn := range ms.from {
-		for encoded := conn.channels.Peek(); encoded != nil && !ms.fencing && !ms.outbox.full(); encoded = conn.channels.Peek() {
-			ms.busy = now
-			if !now.Before(ms.paused) {
-				ms.paused = now.Add(ms.session.Charge(len(encoded)))
-			}
-			if ms.paused.After(now) && !conn.channels.Deaf {
-				next = ms.paused
-				break
-			}
-			conn.channels.Pop()
-			ms.takeReliable(encoded)
+	flushDue, channels := ms.serveFlush(now), ms.from.channels
+	for encoded := channels.Peek(); encoded != nil && !ms.outbox.full(); encoded = channels.Peek() {
+		ms.busy = now
+		if !ms.mayAsk(now, len(encoded)) {
+			next = ms.paused
+			break
 		}
+		ms.takeReliable(encoded, channels.Pop())
 	}
+	next = datachannel.Earliest(next, ms.writeNote(now))
 	ms.outbox.ask()
 	return datachannel.Earliest(next, flushDue)
 }
 
-func (ms *messages) takeReliable(encoded []byte) {
-	if packet := parsePacket(encoded, livekitpb.DataPacket_RELIABLE); packet != nil {
+// mayAsk counts a request of some size against the client's rate, unless that must wait until paused.
+func (ms *messages) mayAsk(now time.Time, size int) bool {
+	if !now.Before(ms.paused) {
+		ms.paused = now.Add(ms.session.Charge(size))
+	}
+	return !ms.paused.After(now) || ms.from.channels.Deaf
+}
+
+func (ms *messages) takeReliable(encoded []byte, mark datachannel.Mark) {
+	packet := parsePacket(encoded, livekitpb.DataPacket_RELIABLE)
+	ms.ledger.read(packet, mark)
+	if packet == nil || ms.order.isCopy(packet) {
+		ms.ledger.pass(packet)
+	} else {
 		ms.enqueue(ms.order.take(packet)...)
 	}
 }
@@ -93,11 +98,6 @@ func parsePacket(encoded []byte, kind livekitpb.DataPacket_Kind) *livekitpb.Data
 		packet.Sequence = 0
 	}
 	return packet
-}
-
-// follows reports that a packet is the first that no gateway has had in hand.
-func (ms *messages) follows(encoded []byte) bool {
-	return parsePacket(encoded, livekitpb.DataPacket_RELIABLE).GetSequence() == max(ms.order.last, ms.outbox.decided)+1
 }
 
 // takeLossy sends a packet through the log if it is too large to skip that.
@@ -140,11 +140,15 @@ func (ms *messages) takeLossy(encoded []byte) {
 // enqueue puts packets in the outbox.
 func (ms *messages) enqueue(packets ...*livekitpb.DataPacket) {
 	for _, packet := range packets {
+		ms.ledger.pass(packet)
 		identities, addressed := ms.recipients(packet)
 		add := func(to *signalpb.Participant, identities []string) {
 			message := &signalpb.AppMessage{ToIdentities: identities, Sequence: packet.GetSequence(), SpeaksFor: ms.speaker(packet)}
 			message.Topic, message.Data = model.Message(packet)
-			ms.outbox.letters = append(ms.outbox.letters, &letter{packet, message, to})
+			if ms.from.channels.Withholds {
+				message.Mark = uint64(ms.ledger.reached)
+			}
+			ms.outbox.letters = append(ms.outbox.letters, &letter{message: message, to: to, lossy: packet.Kind == livekitpb.DataPacket_LOSSY})
 		}
 		if !addressed || identities != nil && ms.version() >= version.Recipients {
 			add(nil, identities)
@@ -191,37 +195,26 @@ func (ms *messages) present(identities []string) (all []*signalpb.Participant) {
 	return all
 }
 
-// noteCommitted takes one of her own messages from the feed, whichever gateway has asked for it.
-func (ms *messages) noteCommitted(m *signalpb.AppMessage) {
-	ms.outbox.decided = max(ms.outbox.decided, m.GetSequence())
-}
-
-// fenced follows the last commit that an earlier gateway can have caused. What that had in hand and the feed has not shown goes first.
+// fenced follows the last commit that an earlier gateway can have caused.
 func (ms *messages) fenced() {
-	inherited, hadTurn, decided := ms.inherited, ms.order.last, ms.outbox.decided
-	ms.inherited, ms.fencing, ms.order.last = nil, false, max(hadTurn, decided)
-	for _, packet := range inherited {
-		switch number := packet.GetSequence(); {
-		case number > hadTurn:
-			ms.enqueue(ms.order.take(packet)...)
-		case number == 0 || number > decided:
-			ms.enqueue(packet)
-		}
+	ms.fencing, ms.order.last = false, ms.outbox.decided
+	ms.repeats = time.Now().Add(repeatWait)
+	if err := ms.from.channels.Resume(); err != nil {
+		ms.from.lose(err)
 	}
 }
 
 // silence returns for how long no reliable packet of the client's has been in hand.
 func (ms *messages) silence() time.Duration { return time.Since(ms.busy) }
 
-// settled reports that all that has been acknowledged has committed.
+// settled reports that all that has come has committed.
 func (ms *messages) settled() bool {
-	receiving := slices.ContainsFunc(ms.from, func(c *connection) bool { return c.channels.Receiving() })
-	return !receiving && ms.outbox.empty() && len(ms.inherited)+len(ms.order.early) == 0
+	return !ms.from.channels.Receiving() && ms.outbox.empty() && len(ms.order.early) == 0
 }
 
 // finish is for when nothing more will come. It reports whether all whole packets have committed.
 func (ms *messages) finish() bool {
-	if ms.fencing || slices.ContainsFunc(ms.from, func(c *connection) bool { return c.channels.Peek() != nil }) {
+	if ms.fencing || ms.from.channels.Peek() != nil {
 		return false
 	}
 	ms.skipGaps()
@@ -231,7 +224,9 @@ func (ms *messages) finish() bool {
 
 func (ms *messages) tick() {
 	ms.gap++
-	if len(ms.order.early) == 0 {
+	if now := time.Now(); ms.from.channels.Stalled(now.Add(-tick)) { // What she repeats may be waiting in her SCTP.
+		ms.gap, ms.repeats = 0, now.Add(repeatWait)
+	} else if len(ms.order.early) == 0 {
 		ms.gap = 0
 	} else if ms.gap%gapTicks == 0 {
 		ms.skipGaps()
@@ -244,13 +239,6 @@ func (ms *messages) heard() {
 	if time.Now().After(ms.repeats) {
 		ms.skipGaps()
 	}
-}
-
-// afterCrash follows the resume of a call that its last gateway has not handed over.
-func (ms *messages) afterCrash() {
-	wait := crashWait * time.Duration(len(ms.from))
-	ms.repeats = time.Now().Add(wait)
-	ms.after(wait+time.Millisecond, ms.heard)
 }
 
 func (ms *messages) skipGaps() { ms.enqueue(ms.order.skip()...) }

@@ -1,21 +1,23 @@
 package rtc
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
 
-	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // These let a client reach its rate while a commit takes 300 ms. What waits here is ahead of her next RPC.
 const outboxSize, outboxBytes = 64, 192 << 10
 
-// letter is a request for a packet.
+// letter is a request for a packet, or for a note.
 type letter struct {
-	packet  *livekitpb.DataPacket
 	message *signalpb.AppMessage
+	lossy   bool
+	// refused is called, if it is set, when the room will never take the letter.
+	refused func()
 	// to is set only while the room can take no list of recipients. Each then gets a letter of her own.
 	to *signalpb.Participant
 }
@@ -62,7 +64,7 @@ func (o *outbox) ask() {
 		} else if counter != o.next || slices.ContainsFunc(o.letters[:o.asked], l.mayOvertake) {
 			return
 		}
-		o.next, l.message.To = counter+1, l.to.GetId()
+		o.next, l.message.To = counter+1, cmp.Or(l.to.GetId(), l.message.To)
 		change := &signalpb.Change{Kind: &signalpb.Change_Message{Message: l.message}}
 		// By the time of the post, the roster has all that came before the answer.
 		o.session.RequestInChain(o.first, change, func(_ *signalpb.Event, why *signalpb.Error) { o.post(func() { o.answered(l, why) }) })
@@ -80,6 +82,9 @@ func (o *outbox) answered(l *letter, why *signalpb.Error) {
 		}
 		o.letters = slices.DeleteFunc(o.letters, func(other *letter) bool { return other == l })
 		o.decided = max(o.decided, l.message.Sequence)
+		if why != nil && l.refused != nil {
+			l.refused()
+		}
 	}
 	if o.halted && o.asked == 0 {
 		o.after(o.pause, func() { o.halted, o.pause = false, 0 })
@@ -94,14 +99,4 @@ func (o *outbox) follow(l *letter, why *signalpb.Error) bool {
 	last := l.to
 	l.to = identified(o.roster.Participants, last.GetIdentity())
 	return l.to != nil && l.to.Id != last.Id
-}
-
-// packets returns the reliable ones, in order.
-func (o *outbox) packets() (packets []*livekitpb.DataPacket) {
-	for _, l := range o.letters {
-		if l.packet.GetKind() == livekitpb.DataPacket_RELIABLE {
-			packets = append(packets, l.packet)
-		}
-	}
-	return slices.Compact(packets)
 }

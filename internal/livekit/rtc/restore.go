@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -21,7 +22,8 @@ func (c *connection) restore(state *livekitpb.PeerConnection, has *signalpb.Reca
 	if state.Association == nil {
 		return nil
 	}
-	c.fingerprint, c.keyed, c.channels = state.Fingerprint, true, datachannel.Restore(c.channelConfig(), state.Association)
+	c.fingerprint, c.keyed, c.channels = state.Fingerprint, true, datachannel.Restore(time.Now(), c.channelConfig(), state.Association)
+	c.channels.Withholds = !c.opensChannels
 	c.described = proto.CloneOf(has.GetTransport())
 	c.described.Fingerprint = state.ClientFingerprint
 	c.endpoint = c.present()
@@ -33,6 +35,9 @@ func (c *connection) restore(state *livekitpb.PeerConnection, has *signalpb.Reca
 		}
 	}
 	c.records, err = datachannel.NewRecords(state.Records)
+	if c.opensChannels {
+		return cmp.Or(err, c.channels.Resume())
+	}
 	return err
 }
 

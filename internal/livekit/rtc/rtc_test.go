@@ -46,6 +46,8 @@ type bench struct {
 	position uint64
 	answered [][]byte
 	client   *dataClient
+	// own has her messages that have committed.
+	own []*signalpb.Event
 }
 
 func (b *bench) Charge(int) time.Duration { return 0 }
@@ -164,6 +166,10 @@ func (b *bench) commit() (changes []*signalpb.Change) {
 		}
 		if sub := r.Change.GetSubscribe(); sub != nil {
 			event.Kind = &signalpb.Event_Subscribed{Subscribed: sub}
+		}
+		if m := r.Change.GetMessage(); m != nil {
+			event.Kind = &signalpb.Event_Message{Message: proto.CloneOf(m)}
+			b.own = append(b.own, event)
 		}
 		if m := r.Change.GetRestrict(); m != nil {
 			event.Kind = &signalpb.Event_Restricted{Restricted: m}

@@ -21,13 +21,18 @@ type sequencer struct {
 	earlyBytes int
 }
 
+func (s *sequencer) isCopy(packet *livekitpb.DataPacket) bool {
+	number := packet.GetSequence()
+	return number != 0 && (number <= s.last || s.early[number] != nil)
+}
+
 // take returns the packets whose turn has come.
 func (s *sequencer) take(packet *livekitpb.DataPacket) (due []*livekitpb.DataPacket) {
 	number := packet.GetSequence()
 	switch {
 	case number == 0:
 		return []*livekitpb.DataPacket{packet}
-	case number <= s.last || s.early[number] != nil:
+	case s.isCopy(packet):
 		return nil
 	case s.last == 0: // A client may count on from an earlier call.
 		s.last = number - 1
@@ -45,18 +50,10 @@ func (s *sequencer) take(packet *livekitpb.DataPacket) (due []*livekitpb.DataPac
 	return due
 }
 
-// waiting returns the packets behind a gap, in order.
-func (s *sequencer) waiting() (packets []*livekitpb.DataPacket) {
-	for _, number := range slices.Sorted(maps.Keys(s.early)) {
-		packets = append(packets, s.early[number])
-	}
-	return packets
-}
-
 // skip gives up on every gap, and returns what has waited behind them.
 func (s *sequencer) skip() (due []*livekitpb.DataPacket) {
-	for _, packet := range s.waiting() {
-		due = append(due, s.release(packet.GetSequence()))
+	for _, number := range slices.Sorted(maps.Keys(s.early)) {
+		due = append(due, s.release(number))
 	}
 	return due
 }

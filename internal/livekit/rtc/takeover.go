@@ -178,18 +178,15 @@ func (t *takeover) build(s *Server) error {
 	c.negotiator.restore(t.state)
 	c.publications.restore(t.state)
 	c.subscriptions.restore(t.state, last.has.GetSubscriptions())
-	c.messages.fencing, c.messages.order.last, c.messages.outbox.decided = true, t.state.Committed, summary.Committed
-	for _, encoded := range t.handover.GetPackets() {
-		c.messages.inherited = append(c.messages.inherited, parsePacket(encoded, livekitpb.DataPacket_RELIABLE))
-	}
-	t.restoreDeliveries(summary.Connections[0].Resume.Position)
+	c.messages.fencing, c.messages.order.last, c.messages.outbox.decided = true, t.state.Committed, t.state.Committed
+	t.restoreDeliveries(summary.Delivered)
 	return nil
 }
 
-// restoreDeliveries takes the position from which the feed is being read.
+// restoreDeliveries takes the position that the client's token has.
 func (t *takeover) restoreDeliveries(from uint64) {
 	ds := t.call.deliveries
-	ds.floor, ds.had = from, t.state.Connections[0].Resume.Position
+	ds.floor, ds.had = from, t.state.Delivered
 	switch {
 	case t.handover != nil:
 		if ds.had > from { // What SCTP has in hand came after the token's position.
@@ -223,9 +220,6 @@ func (t *takeover) begin(sock *socket) {
 	})
 	c.after(syncWait, func() { c.subscriptions.placed, c.subscriptions.changed = nil, true })
 	c.resume(sock, t.hello)
-	if t.handover == nil {
-		c.messages.afterCrash()
-	}
 }
 
 // replay takes what the sessions have brought so far. The roster already shows the earlier events.
@@ -245,7 +239,7 @@ func (t *takeover) replay() {
 	}
 	for _, event := range past {
 		if event.GetActor() == c.self.GetId() {
-			c.messages.noteCommitted(event.GetMessage())
+			c.messages.noteCommitted(event)
 		}
 	}
 	c.recap(c.self.GetId(), past)

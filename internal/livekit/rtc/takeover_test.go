@@ -11,8 +11,9 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/lanternwork/lantern/internal/gateway/delegate"
-	"github.com/lanternwork/lantern/internal/knownbug"
+	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/livekit/access"
+	"github.com/lanternwork/lantern/internal/livekit/model"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -73,16 +74,41 @@ func (b *bench) recalls(tracks string) {
 
 func (b *bench) commitMessages() (all string) {
 	for _, change := range b.commit() {
-		all += string(change.GetMessage().GetData())
+		if m := change.GetMessage(); m.GetTopic() != model.NoteTopic {
+			all += string(m.GetData())
+		}
 	}
 	return all
 }
 
-func TestAHandoverCommitsEachAcknowledgedPacketOnce(t *testing.T) {
+// keepsCommitting plays a working room for a while.
+func (b *bench) keepsCommitting(length time.Duration) (all string) {
+	for end := time.Now().Add(length); time.Now().Before(end); b.pass(10 * time.Millisecond) {
+		all += b.commitMessages()
+	}
+	return all
+}
+
+// crashes has another gateway go on from the last token, and from her messages in the feed.
+func (b *bench) crashes() *bench {
+	b.save()
+	return b.resumesElsewhere(b.lastToken(), func(next *bench) {
+		for _, event := range b.own {
+			if event.Position > next.position {
+				next.position = event.Position - 1
+				next.queue(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Feed{Feed: &signalpb.Feed{Events: []*signalpb.Event{event}}}})
+			}
+		}
+		next.position, next.own = b.position, b.own
+		next.recalls("")
+	})
+}
+
+func TestAHandoverCommitsEachPacketOnce(t *testing.T) {
 	onBench(t, func(b *bench) {
 		claims := b.lastToken()
 		b.sends("abc")
-		b.pass(time.Second) // They are acknowledged, and have yet to commit.
+		b.pass(time.Second) // They have yet to commit.
 		next := b.resumesElsewhere(claims, func(next *bench) { next.asksOf(b) })
 		if b.ending == nil || !b.ending.moved {
 			t.Fatalf("the first call's end is %v", b.ending)
@@ -202,20 +228,79 @@ func TestACallOutlastsItsSocketWhileItsChannelsAnswer(t *testing.T) {
 	})
 }
 
-func TestAPacketThatACrashHasLostHoldsLaterOnesUpOnlyBriefly(t *testing.T) {
+func TestACrashLosesNoPacketOfWhichOnlyTheStartHasCome(t *testing.T) {
+	onBench(t, func(b *bench) {
+		large := strings.Repeat("0123456789", 6000)
+		b.client.send(&livekitpb.DataPacket{User: &livekitpb.UserPacket{Payload: []byte(large)}})
+		b.pass(100 * time.Millisecond)
+		before := b.client.channels.Pending()
+		got := b.commitMessages()
+		b.pass(20 * time.Millisecond)
+		if got != "" || b.client.channels.Pending() >= before {
+			t.Fatalf("%d bytes have committed, and the client still has %d", len(got), before)
+		}
+		if got := b.crashes().crashes().keepsCommitting(5 * time.Second); got != large {
+			t.Errorf("the successor commits %d bytes", len(got))
+		}
+	})
+}
+
+func TestACrashLosesNoPacketThatWaitsForOneWhichTheSDKWillRepeat(t *testing.T) {
 	onBench(t, func(b *bench) {
 		b.sends("a")
-		b.roomSays(`feed{events{actor:3 counter:1 message{data:"a" sequence:1}}}`)
-		b.save()
-		claims := b.lastToken()
-		b.sends("b")
-		b.pass(time.Second) // It is acknowledged, and never commits.
-		next := b.resumesElsewhere(claims, func(next *bench) { next.recalls("") })
-		next.commit()
-		next.sends("cd")
-		next.pass(crashWait + 100*time.Millisecond)
-		if got := next.commitMessages(); got != "cd" {
+		b.client.sequence++
+		b.sends("cd")
+		if got := b.keepsCommitting(time.Second); got != "a" || b.client.channels.Pending() > 0 {
+			t.Fatalf("%q has committed, and %d bytes are unacknowledged", got, b.client.channels.Pending())
+		}
+		next := b.crashes()
+		b.client.sequence = 1
+		next.sends("b")
+		if got := next.keepsCommitting(time.Second); got != "bcd" || len(next.messages.ledger.notes) > 0 {
+			t.Errorf("the successor commits %q, and needs %d notes", got, len(next.messages.ledger.notes))
+		}
+	})
+}
+
+func TestARefusedPacketHoldsNoneUpAfterACrash(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.sends("a", "nobody")
+		b.answers(`feed{events{actor:3 counter:%d rejected{code:CODE_NOT_FOUND}}}`)
+		b.keepsCommitting(time.Second)
+		next := b.crashes()
+		next.sends("b")
+		if got := next.keepsCommitting(100 * time.Millisecond); got != "b" {
 			t.Errorf("the successor commits %q", got)
+		}
+	})
+}
+
+func TestPacketsWithoutNumbersCommitOnceThroughACrash(t *testing.T) {
+	onBench(t, func(b *bench) {
+		for _, letter := range []byte("ab") {
+			b.client.channels.Send(reliableLabel, session.Encode(&livekitpb.DataPacket{User: &livekitpb.UserPacket{Payload: []byte{letter}}}))
+		}
+		b.pass(100 * time.Millisecond)
+		b.requests = b.requests[:1]
+		got := b.commitMessages()
+		b.client.inbound = nil
+		got += b.crashes().keepsCommitting(5 * time.Second)
+		if got != "ab" {
+			t.Errorf("the room gets %q", got)
+		}
+	})
+}
+
+// The second of three gateways has asked for its fence, and died. That commits just after the owner has answered the third.
+func TestASuccessorOutranksAPredecessorWhoseRequestCommitsLate(t *testing.T) {
+	onBench(t, func(b *bench) {
+		const predecessors = 1<<32 + 1<<31
+		next := b.resumesElsewhere(b.lastToken(), func(next *bench) {
+			next.recalls("")
+			next.hears(`feed{events{actor:3 counter:%d reconnected{extended:true}}}`, predecessors)
+		})
+		if counter := next.requests[0].Counter; counter <= predecessors && next.ending == nil {
+			t.Errorf("the room would never answer its fence, which has the counter %d", counter)
 		}
 	})
 }
@@ -237,9 +322,7 @@ func TestAfterACrashTheGoSDKGetsWhatItsLastGatewayWasNeverSent(t *testing.T) {
 	})
 }
 
-// SCTP cannot withhold an acknowledgement for long, and most SDKs keep no copy of what it has taken.
 func TestACrashInAStoreOutageLosesNoPacket(t *testing.T) {
-	knownbug.Expect(t, `the successor commits "b"`)
 	var got string
 	onBench(t, func(b *bench) {
 		claims := b.lastToken()
