@@ -123,6 +123,7 @@ These are the decisions that the rest builds on, in the order in which to read t
 - [Breakouts: one log's decision, and a sealed pass](breakouts.md)
 - [A move's destination decides first](invitations.md)
 - [A pass is copied, and never merged by dates](copy-and-never-merge.md)
+- [One record for each identity](one-record-for-each-identity.md)
 - [Who measures a freeze, and how a summary outlasts a worker](summaries.md)
 - [Webhooks that arrive, or say that they did not](webhooks.md)
 - [Failures that looked healthy](operating.md)

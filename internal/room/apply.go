@@ -159,18 +159,15 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 		s.applyJoin(kind.Joined, entry, inherit)
 		s.agents.ApplyJoin(entry.GetCredentials().GetTransport())
 	case *signalpb.Event_Left:
-		s.applyLeave(kind.Left, entry)
+		s.applyLeave(kind.Left, entry.TimeUs)
 	case *signalpb.Event_Granted:
 		s.applyGrants(kind.Granted, entry)
 	case *signalpb.Event_Policy:
 		s.ApplyPolicy(kind.Policy)
 	case *signalpb.Event_Guest:
-		if listed := s.Guest(kind.Guest.Identity); listed != nil && kind.Guest.State == signalpb.Guest_STATE_DENIED {
-			s.bar(kind.Guest.Identity, listed, entry.TimeUs)
-		}
 		s.ApplyGuest(kind.Guest, entry)
 	case *signalpb.Event_Barred:
-		s.bar(kind.Barred.Identity, s.Departed(kind.Barred.Identity), entry.TimeUs)
+		s.ApplyRemoval(kind.Barred.Identity, s.Departed(kind.Barred.Identity), entry.TimeUs)
 	case *signalpb.Event_Readmitted:
 		s.ApplyReadmission(kind.Readmitted.Identity)
 	case *signalpb.Event_Published:
@@ -239,12 +236,7 @@ func (s *State) applyJoin(who *signalpb.Participant, entry *logpb.Entry, inherit
 	if s.keepsTallies() {
 		m.JoinedUs = entry.TimeUs
 	}
-	s.decidedSize += decidedSize(who.Identity, m) - decidedSize(who.Identity, departed)
 	s.add(m)
-}
-
-func (s *State) bar(identity string, held joining.HeldToken, nowUs int64) {
-	s.redecideDeparted(identity, func() { s.ApplyRemoval(identity, held, nowUs) })
 }
 
 func (s *State) applyAttributes(m *logpb.Member, changes map[string]string, entry *logpb.Entry) {
@@ -263,28 +255,30 @@ func setAttributes(m *logpb.Member, changes map[string]string, byAdmin bool) {
 	m.AdminKeys = adminKeys(m, changes, byAdmin)
 }
 
-func (s *State) applyLeave(left *signalpb.Leave, entry *logpb.Entry) {
+func (s *State) applyLeave(left *signalpb.Leave, nowUs int64) {
 	m := s.members[left.Participant]
-	held := m.GetCredentials()
-	if m != nil {
-		if left.Reason == signalpb.Leave_REASON_MOVED {
-			s.ApplyPass(&logpb.KeptPass{SecretHash: held.GetSecretHash(), Pass: s.passOf(m, left.To, entry.TimeUs), UntilUs: entry.TimeUs + joining.PassMemory.Microseconds()})
-			s.ApplyMovedOn(left.Identity)
-		}
-		s.ApplyDeparture(m)
-		s.remove(m)
-		s.agents.ApplyLeave(held.GetTransport(), left.Reason)
+	if m == nil {
+		return
 	}
-	switch departed := s.RecentlyDeparted(left.Identity); {
-	case left.Reason == signalpb.Leave_REASON_REMOVED && entry.TimeUs != 0:
-		s.bar(left.Identity, held, entry.TimeUs)
-	case left.Reason == signalpb.Leave_REASON_TIMED_OUT && departed != nil:
-		departed.TimedOut, departed.Silenced = joining.HashStart(held.GetSecretHash()), silencedSources(m)
-	case (m.GetFeedLost() || Tethered(m)) && departed != nil: // A standard client publishes its tracks afresh at each join.
-		departed.Silenced = silencedSources(m)
-	case m.GetRepublishedUs() == 0 && departed != nil: // Its client may be about to try again.
-		departed.Silenced = m.GetSilencedBefore()
+	session, secretHash := s.Departure(m), m.Credentials.GetSecretHash()
+	switch {
+	case left.Reason == signalpb.Leave_REASON_REMOVED:
+	case left.Reason == signalpb.Leave_REASON_TIMED_OUT:
+		session.TimedOut, session.Silenced = joining.HashStart(secretHash), silencedSources(m)
+	case m.FeedLost || Tethered(m): // A standard client publishes its tracks afresh at each join.
+		session.Silenced = silencedSources(m)
+	case m.RepublishedUs == 0: // Its client may be about to try again.
+		session.Silenced = m.SilencedBefore
 	}
+	s.ApplyDeparture(m, session)
+	switch {
+	case left.Reason == signalpb.Leave_REASON_MOVED:
+		s.ApplyPass(secretHash, s.passOf(m, left.To, nowUs), nowUs)
+	case left.Reason == signalpb.Leave_REASON_REMOVED && nowUs != 0:
+		s.ApplyRemoval(session.Identity, m.Credentials, nowUs)
+	}
+	s.remove(m)
+	s.agents.ApplyLeave(m.Credentials.GetTransport(), left.Reason)
 }
 
 func (s *State) markMediaOnly(ids []uint32, mediaOnly bool) {
@@ -298,6 +292,7 @@ func (s *State) markMediaOnly(ids []uint32, mediaOnly bool) {
 func (s *State) remove(m *logpb.Member) {
 	id := m.Participant.GetId()
 	delete(s.members, id)
+	s.decidedSize -= joining.DecidedSize(m.Participant.GetIdentity(), m)
 	if Hidden(m.Participant) {
 		s.hidden--
 	}

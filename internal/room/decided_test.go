@@ -17,6 +17,8 @@ func decideAbout(s *State, identity string, change *signalpb.Change) signalpb.Er
 	return entry.Event.GetRejected().GetCode()
 }
 
+func sizeOfDecisions(s *State) int { return s.decidedSize + s.DepartedSize() }
+
 func TestThoseWhoHaveLeftLeaveTheRoomItsSpace(t *testing.T) {
 	keys := map[string]string{}
 	for i := range MaxAttributes / 4 {
@@ -65,20 +67,20 @@ func TestNewerTokensLeaveTheRoomItsSpace(t *testing.T) {
 			s.Add(s.Dismiss(s.lastID, signalpb.Leave_REASON_LEFT))
 		}
 	}
-	if s.decidedSize > maxDecided+grantsReserve {
-		t.Errorf("decisions take %d bytes", s.decidedSize)
+	if sizeOfDecisions(s) > maxDecided+grantsReserve {
+		t.Errorf("decisions take %d bytes", sizeOfDecisions(s))
 	}
 }
 
 func TestTheSizeOfDecisionsFollowsEveryChange(t *testing.T) {
 	s := meeting()
 	check := func(after string) {
-		if want := viaSnapshot(s).decidedSize; s.decidedSize != want {
-			t.Fatalf("after %s the size is %d, and a snapshot's %d", after, s.decidedSize, want)
+		if want := sizeOfDecisions(viaSnapshot(s)); sizeOfDecisions(s) != want {
+			t.Fatalf("after %s the size is %d, and a snapshot's %d", after, sizeOfDecisions(s), want)
 		}
 	}
 	for i, change := range []string{`attributes {values {key: "k" value: "v"}}`, `grants {publish: false}`, `attributes {values {key: "k"}}`} {
-		if join(s, "ada", 10+i, nil) != accepted || decideAbout(s, "ada", parse(change)) != accepted || s.decidedSize == 0 {
+		if join(s, "ada", 10+i, nil) != accepted || decideAbout(s, "ada", parse(change)) != accepted || sizeOfDecisions(s) == 0 {
 			t.Fatalf("%s is not counted", change)
 		}
 		check(change)

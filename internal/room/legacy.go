@@ -44,11 +44,8 @@ func (s *State) happenLegacy(event *signalpb.Event, entry *logpb.Entry) {
 	case *signalpb.Event_Left:
 		s.leaveLegacy(kind.Left, entry.TimeUs)
 	case *signalpb.Event_Barred:
-		s.barLegacy(kind.Barred.Identity, s.Departed(kind.Barred.Identity), entry.TimeUs)
+		s.ApplyLegacyRemoval(kind.Barred.Identity, s.Departed(kind.Barred.Identity), entry.TimeUs)
 	case *signalpb.Event_Guest:
-		if listed := s.Guest(kind.Guest.Identity); listed != nil && kind.Guest.State == signalpb.Guest_STATE_DENIED {
-			s.barLegacy(kind.Guest.Identity, listed, entry.TimeUs)
-		}
 		s.ApplyLegacyGuest(kind.Guest, entry)
 	case *signalpb.Event_Granted:
 		if m := s.members[kind.Granted.Participant]; m != nil && entry.GetOverride() != nil {
@@ -69,16 +66,18 @@ func (s *State) happenLegacy(event *signalpb.Event, entry *logpb.Entry) {
 
 func (s *State) leaveLegacy(left *signalpb.Leave, nowUs int64) {
 	m := s.members[left.Participant]
-	if m != nil {
-		s.departLegacy(m)
-		s.remove(m)
+	if m == nil {
+		return
 	}
-	switch departed := s.RecentlyDeparted(left.Identity); {
+	var timedOut uint64
+	if left.Reason == signalpb.Leave_REASON_TIMED_OUT {
+		timedOut = joining.HashStart(m.Credentials.GetSecretHash())
+	}
+	s.ApplyLegacyDeparture(m, timedOut)
+	s.remove(m)
 	// The first release logged no time, and its removals kept nobody out.
-	case left.Reason == signalpb.Leave_REASON_REMOVED && nowUs != 0:
-		s.barLegacy(left.Identity, m.GetCredentials(), nowUs)
-	case left.Reason == signalpb.Leave_REASON_TIMED_OUT && departed != nil:
-		departed.TimedOut = joining.HashStart(m.GetCredentials().GetSecretHash())
+	if left.Reason == signalpb.Leave_REASON_REMOVED && nowUs != 0 {
+		s.ApplyLegacyRemoval(left.Identity, m.Credentials, nowUs)
 	}
 }
 
@@ -86,17 +85,7 @@ func (s *State) leaveLegacy(left *signalpb.Leave, nowUs int64) {
 func (s *State) interruptLegacy() {
 	s.ApplyLegacyNewEra()
 	for _, m := range s.Members() {
-		s.departLegacy(m)
+		s.ApplyLegacyDeparture(m, 0)
 	}
 	s.dropEverybody()
-}
-
-func (s *State) departLegacy(m *logpb.Member) {
-	for _, forgotten := range s.ApplyLegacyDeparture(m) {
-		s.decidedSize -= decidedSize(forgotten.Identity, forgotten)
-	}
-}
-
-func (s *State) barLegacy(identity string, held joining.HeldToken, nowUs int64) {
-	s.redecideDeparted(identity, func() { s.ApplyLegacyRemoval(identity, held, nowUs) })
 }

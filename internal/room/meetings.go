@@ -49,8 +49,9 @@ func (s *State) interrupt() {
 	members := s.Members()
 	s.ApplyNewEra(members)
 	for _, m := range members {
-		departed := s.ApplyDeparture(m)
+		departed := s.Departure(m)
 		departed.Silenced, departed.Interrupted = silencedSources(m), joining.HashStart(m.Credentials.GetSecretHash())
+		s.ApplyDeparture(m, departed)
 	}
 	s.lastID += lostIDs
 	s.dropEverybody()
@@ -88,7 +89,7 @@ func (s *State) startMeeting(nowUs int64) {
 }
 
 func (s *State) dropEverybody() {
-	s.roster.current, s.hidden = false, 0
+	s.roster.current, s.hidden, s.decidedSize = false, 0, 0
 	s.ApplyEmptyWaitingRoom()
 	clear(s.members)
 	clear(s.tracks)
@@ -96,7 +97,6 @@ func (s *State) dropEverybody() {
 	clear(s.viewers)
 	clear(s.byIdentity)
 	clear(s.bySecret)
-	s.countDecided()
 }
 
 // StillRemoved returns the identities whose removal would keep an old token out now.

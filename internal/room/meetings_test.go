@@ -111,7 +111,7 @@ func TestCommandsWithoutAKeyDoNotPushOutOneWithAKey(t *testing.T) {
 func TestRemovalsAreBounded(t *testing.T) {
 	s := meeting()
 	for i := range joining.MaxRemovals {
-		s.bar(fmt.Sprint(i), &logpb.Credentials{}, 1)
+		s.ApplyRemoval(fmt.Sprint(i), &logpb.Credentials{}, 1)
 	}
 	remove := parse(`leave {participant: 3}`)
 	if ask(s, moderator, remove) != limit || ask(s, moderator, parse(`readmit {identity: "0"}`)) != accepted || ask(s, moderator, remove) != accepted {

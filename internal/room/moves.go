@@ -133,7 +133,7 @@ func (s *State) passOf(m *logpb.Member, to string, nowUs int64) *logpb.Pass {
 	decided.Participant, decided.Silenced, decided.Rulings = m.Participant.Id, silencedSources(m), portableRulings(m)
 	decided.Pass, decided.RejoinedAs = 0, nil
 	pass := &logpb.Pass{
-		To: to, FromLife: uint64(s.MeetingID()), Participant: who, Decided: decided, MovedUs: s.WallUs(nowUs),
+		To: to, FromLife: uint64(s.MeetingID()), Participant: who, Decided: decided, MovedUs: nowUs + s.ClockSkewUs(),
 		Grants: cmp.Or(m.Override.GetSigned(), m.Credentials.GetGrants()), SignedKeys: signedKeys(m), EditableAttributes: m.Credentials.GetEditableAttributes(),
 	}
 	if s.Version() >= version.Invitations {

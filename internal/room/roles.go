@@ -131,8 +131,7 @@ func (s *State) applyGrants(granted *signalpb.Granted, entry *logpb.Entry) {
 	}
 	m := s.members[granted.Participant]
 	if identity := granted.UnlistedIdentity; m == nil && identity != "" {
-		override := s.dated(entry.GetOverride(), s.Departed(identity), entry.TimeUs)
-		s.redecideDeparted(identity, func() { s.ApplyOverride(identity, override) })
+		s.ApplyOverride(identity, s.dated(entry.GetOverride(), s.Departed(identity), entry.TimeUs))
 	}
 	if m == nil || entry.GetOverride() == nil {
 		return

@@ -245,7 +245,7 @@ func TestAChangeOfGrantsLooksOnlyAtItsSubjectsTracks(t *testing.T) {
 
 func TestSomebodyWhoCameBackAfterARemovalCanBeRemovedLongAfterSheLeft(t *testing.T) {
 	s := meeting()
-	s.bar("eve", &logpb.Credentials{}, 1)
+	s.ApplyRemoval("eve", &logpb.Credentials{}, 1)
 	snapshot := s.Snapshot()
 	snapshot.Attended = []uint64{joining.HashStart(joining.HashSecret([]byte("eve")))}
 	s = Restore(snapshot)

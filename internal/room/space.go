@@ -132,7 +132,7 @@ func (s *State) checkAgainst(space Space, entry *logpb.Entry) *signalpb.Error {
 		return retryLater(refuse(limit, "the room is at its limit of idempotency keys, which lapse 10 minutes after their meeting's end"))
 	case grows && space.Size >= MaxState:
 		return refuse(limit, "the room's participants, attributes and tracks are at their limit of %d MiB", MaxState>>20)
-	case s.decidedSize >= mostDecided && s.addsDecisions(entry):
+	case s.decidedSize+s.DepartedSize() >= mostDecided && s.addsDecisions(entry):
 		return refuse(limit, "the changed grants and attributes of those who are or were in the meeting are at their limit of %d MiB", mostDecided>>20)
 	case barred != "" && !s.CanRemove(barred):
 		return refuse(limit, "the room is at its limit of %d removals: readmit somebody first", joining.MaxRemovals)
@@ -161,6 +161,13 @@ func (s *State) addsSaved(entry *logpb.Entry) bool {
 	next := entry.GetSaving().GetSaved()
 	// A change of policy adds a few bytes at most, and must be able to lock a room that is saved already.
 	return next != nil && (s.saved == nil || len(next.Metadata) > len(s.saved.Metadata))
+}
+
+// redecide replaces a member's rulings and override. A meeting never drops those, and nobody can be kept from leaving, so they count from when they are made.
+func (s *State) redecide(m *logpb.Member, rulings map[string]*logpb.Ruling, override *logpb.Override) {
+	s.decidedSize -= joining.DecidedSize(m.Participant.GetIdentity(), m)
+	m.Rulings, m.Override = rulings, override
+	s.decidedSize += joining.DecidedSize(m.Participant.GetIdentity(), m)
 }
 
 // addsDecisions reports whether an entry would make or lengthen what the meeting remembers about an identity.

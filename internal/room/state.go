@@ -61,7 +61,7 @@ type State struct {
 	timeline *logpb.Timeline
 	// measure is nil unless the state is an owner's.
 	measure func() Space
-	// decidedSize is the sum of the function of that name over members and departed participants.
+	// decidedSize is the sum of joining.DecidedSize over the members.
 	decidedSize int
 
 	members map[uint32]*logpb.Member
@@ -107,7 +107,6 @@ func Restore(from *logpb.State) *State {
 	for _, t := range from.Tracks {
 		s.publish(t)
 	}
-	s.countDecided()
 	return s
 }
 
@@ -198,6 +197,7 @@ func (s *State) Tracks() []*signalpb.Track {
 func (s *State) add(m *logpb.Member) {
 	id := m.GetParticipant().GetId()
 	s.members[id] = m
+	s.decidedSize += joining.DecidedSize(m.GetParticipant().GetIdentity(), m)
 	if Hidden(m.Participant) {
 		s.hidden++
 	}

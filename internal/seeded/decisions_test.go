@@ -551,3 +551,25 @@ func TestARemovalTellsAnAppsClockFromAShards(t *testing.T) {
 		})
 	}
 }
+
+func TestAFreshTokenGetsInOnceASlowShardsClockHasLeaptToWallTime(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		lag := 20 * time.Second
+		for _, sw := range d.w.Workers {
+			sw.Wall = func() time.Time { return d.w.clock().Add(lag) }
+		}
+		sign := func() *clusterpb.Admission {
+			token := d.pass("eve")
+			token.IssuedUs, token.ClockSkewUs = d.w.clock().Add(lag).UnixMicro(), lag.Microseconds()
+			return token
+		}
+		d.join(sign())
+		d.w.Run(time.Minute)
+		lag = ms
+		spare := sign()
+		d.command(&clusterpb.Command{Identity: "eve", Change: changeOf(`leave {}`), ClockSkewUs: lag.Microseconds()})
+		d.w.Run(50 * ms)
+		expect(t, "her spare token", d.join(spare).closed.GetCode(), forbidden)
+		expect(t, "her new token", d.join(sign()).closed, nil)
+	})
+}

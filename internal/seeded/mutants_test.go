@@ -152,7 +152,7 @@ var mutants = []mutant{
 	{"no stay is recovered after an end", TestOnlyTheFirstMeetingOfAnEraContinuesOneThatWasLost, "expectation", edits{mutate.False("recover-after-end")}},
 	{"a second stay with one secret is recovered", TestAStayIsRecoveredThoughTheLogHasAnEarlierOneWithItsSecret, "expectation", edits{mutate.True("second-stay")}},
 	{"a recovery turns its join's late copies away", TestALateCopyOfARecoveredStaysJoinKeepsNobodyOut, "expectation", edits{mutate.Skip("recovered-secret")}},
-	{"a policy outlasts an era", TestRandomSchedulesOfEras, "P1", edits{mutate.Statement("keep-policy", "e.guests, e.policy = nil, nil")}},
+	{"a policy outlasts an era", TestRandomSchedulesOfEras, "P1", edits{mutate.Statement("keep-policy", "e.policy = nil; e.people.changeAll(func(r *record) { r.guest = nil }, waiting)")}},
 	{"a key outlasts its meeting", TestRandomSchedulesOfRepeats, "P1", edits{mutate.Value("key-lifetime", "$1")}},
 	{"a hidden stay passes no door", TestRandomSchedulesOfOnlookers, "P1", edits{mutate.False("outsider")}},
 	{"a withdrawal lets no guest in", TestRandomSchedulesOfOnlookers, "P1", edits{mutate.False("withdrawal")}},

@@ -9,3 +9,6 @@ The mirror image was there too: the lead was never below 0, so a fast shard hid 
 Measuring against wall time was the other way, but the stored figure would then depend on which worker had the room. It changes replay, so it holds from version 6.
 
 **Test.** `TestARemovalTellsAnAppsClockFromAShards` failed without the fix, for a shard 3 s or 300 ms slow, and for one 3 s fast.
+
+**One case was left,** and the same model found it. When every store node restarts, the shard's clock leaps to wall time, and the stored lead then barred fresh tokens for the old error.
+The lead now falls by such a leap, and a command that finds no skew says so too. It never rises with the skew, since one gateway with a wrong clock makes that come and go. `TestAFreshTokenGetsInOnceASlowShardsClockHasLeaptToWallTime` has the case.

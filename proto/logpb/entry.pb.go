@@ -1057,9 +1057,8 @@ func (x *KeptPass) GetUntilUs() int64 {
 
 // Invitation is a room's consent to somebody's move into it. An identity has one at most.
 type Invitation struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The start of the identity's hash.
-	Identity uint64 `protobuf:"fixed64,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Identity string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	// The start of a hash of the room and the meeting that she comes from, and her id there.
 	Source      uint64 `protobuf:"fixed64,2,opt,name=source,proto3" json:"source,omitempty"`
 	Participant uint32 `protobuf:"varint,3,opt,name=participant,proto3" json:"participant,omitempty"`
@@ -1104,11 +1103,11 @@ func (*Invitation) Descriptor() ([]byte, []int) {
 	return file_logpb_entry_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Invitation) GetIdentity() uint64 {
+func (x *Invitation) GetIdentity() string {
 	if x != nil {
 		return x.Identity
 	}
-	return 0
+	return ""
 }
 
 func (x *Invitation) GetSource() uint64 {
@@ -5344,7 +5343,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\buntil_us\x18\x03 \x01(\x03R\auntilUsJ\x04\b\x04\x10\x05\"\xae\x02\n" +
 	"\n" +
 	"Invitation\x12\x1a\n" +
-	"\bidentity\x18\x01 \x01(\x06R\bidentity\x12\x16\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\x06R\x06source\x12 \n" +
 	"\vparticipant\x18\x03 \x01(\rR\vparticipant\x12\x19\n" +
 	"\basked_us\x18\x04 \x01(\x03R\aaskedUs\x12\x1d\n" +

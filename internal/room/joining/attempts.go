@@ -163,13 +163,9 @@ func (e *Entrance) ApplyArrivals(entry *logpb.Entry) {
 	if e.arrivals == nil {
 		e.arrivals = &logpb.Arrivals{HorizonUs: max(entry.TimeUs-JoinMemory.Microseconds(), entry.RefusedUs)}
 	}
-	e.wallAheadUs = entry.WallAheadUs
-	isDatedCommand := entry.ClockSkewUs != 0 && e.present.Version() >= version.CommandSkew //mutant:command-skew
-	if entry.Event.GetJoined() != nil || entry.GetGuest() != nil || isDatedCommand {
-		e.clockSkewUs = entry.ClockSkewUs
-	}
+	e.noteClocks(entry)
 	if (entry.Brought != nil || entry.GetExpectsMovers()) && e.present.Version() < version.Invitations {
-		e.arrivals.GuestsUntilUs = max(e.arrivals.GuestsUntilUs, entry.TimeUs+MoveLife.Microseconds())
+		e.keepLog(entry.TimeUs, MoveLife)
 	}
 	switch a, event := e.arrivals, entry.Event; {
 	case event.GetJoined() != nil:
@@ -178,7 +174,7 @@ func (e *Entrance) ApplyArrivals(entry *logpb.Entry) {
 		a.Guests = slice.Newest(append(a.Guests, entry.GuestSecret), rememberedGuests)
 	case entry.GetRefusedSecret() != 0:
 		a.Refused = slice.Newest(append(a.Refused, entry.GetRefusedSecret()), rememberedDepartures)
-		a.GuestsUntilUs = max(a.GuestsUntilUs, entry.TimeUs+JoinMemory.Microseconds())
+		e.keepLog(entry.TimeUs, JoinMemory)
 		fallthrough
 	case event.GetLeft() != nil:
 		a.DeparturesSince++
@@ -190,11 +186,21 @@ func (e *Entrance) ApplyArrivals(entry *logpb.Entry) {
 		a.HorizonUs, a.NextHorizonUs, a.Guests = entry.TimeUs, 0, nil
 	case event.GetEnded() != nil:
 		if len(a.Guests) > 0 {
-			a.GuestsUntilUs = max(a.GuestsUntilUs, entry.TimeUs+guestMemory.Microseconds())
+			e.keepLog(entry.TimeUs, guestMemory)
 		}
 		for _, m := range e.present.Members() {
-			a.Ended = append(a.Ended, HashStart(m.Credentials.GetSecretHash()))
+			e.noteEnded(HashStart(m.Credentials.GetSecretHash()))
 		}
-		a.HorizonUs, a.Guests, a.Ended = entry.TimeUs, nil, slice.Newest(append(a.Ended, a.Guests...), rememberedEnded)
+		e.noteEnded(a.Guests...)
+		a.HorizonUs, a.Guests = entry.TimeUs, nil
 	}
+}
+
+func (e *Entrance) noteEnded(hashes ...uint64) {
+	e.arrivals.Ended = slice.Newest(append(e.arrivals.Ended, hashes...), rememberedEnded)
+}
+
+// keepLog has the log stay for a latecomer.
+func (e *Entrance) keepLog(nowUs int64, length time.Duration) {
+	e.arrivals.GuestsUntilUs = max(e.arrivals.GuestsUntilUs, nowUs+length.Microseconds())
 }

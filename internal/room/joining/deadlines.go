@@ -8,30 +8,35 @@ import (
 )
 
 // A kept pass, an invitation and a dropped guest's time to come back end by an entry, since the room's clock runs on in an outage.
+var timed = []group{moved, invited, goneGuests}
 
 // PassDeadlines returns the entry that ends all of those whose time will be up by then, or nil if there are none.
 func (e *Entrance) PassDeadlines(then time.Duration) *logpb.Entry {
-	us := then.Microseconds()
-	passDue := e.KeepsPasses() && e.passes[0].UntilUs <= us || len(e.invitations.due(us)) > 0
-	if !passDue && !slices.ContainsFunc(e.guestExits, func(exit *logpb.Exit) bool { return due(exit, us) }) {
+	isDue := func(r record) bool { return r.lapsed(then.Microseconds()) != r }
+	if !slices.ContainsFunc(timed, func(g group) bool { return e.people.anyIn(g, isDue) }) {
 		return nil
 	}
-	return &logpb.Entry{Detail: &logpb.Entry_LapsedThroughUs{LapsedThroughUs: us}}
-}
-
-func due(exit *logpb.Exit, us int64) bool {
-	return exit.TimeUs != 0 && exit.TimeUs+JoinMemory.Microseconds() <= us
+	return &logpb.Entry{Detail: &logpb.Entry_LapsedThroughUs{LapsedThroughUs: then.Microseconds()}}
 }
 
 // ApplyDeadlines takes such an entry.
 func (e *Entrance) ApplyDeadlines(throughUs int64) {
-	e.invitations.lapse(throughUs)
-	for len(e.passes) > 0 && e.passes[0].UntilUs <= throughUs {
-		e.passes = e.passes[1:]
+	e.people.changeAll(func(r *record) { *r = r.lapsed(throughUs) }, timed...)
+}
+
+// lapsed returns the record without what has run out by some time.
+func (r record) lapsed(us int64) record {
+	if r.pass.GetUntilUs() <= us {
+		r.pass = nil
 	}
-	for i, exit := range e.guestExits {
-		if due(exit, throughUs) {
-			e.guestExits[i] = &logpb.Exit{Identity: exit.Identity}
-		}
+	if leftUs := r.guestExit.GetTimeUs(); leftUs != 0 && leftUs+JoinMemory.Microseconds() <= us {
+		r.guestExit = &logpb.Exit{Identity: r.identity}
 	}
+	switch invitedUs := r.invitation.GetInvitedUs(); {
+	case invitedUs+MoveLife.Microseconds() <= us:
+		r.invitation = nil
+	case invitedUs+PassMemory.Microseconds() <= us && r.invitation.GetSeat():
+		r.invitation = settled(r.invitation, logpb.Invitation_FATE_OPEN)
+	}
+	return r
 }

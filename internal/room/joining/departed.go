@@ -2,17 +2,48 @@ package joining
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// departures lists people who have left the meeting, oldest first, so that leaving
-// and coming back sheds nothing that the app's server has decided.
-type departures []*logpb.Former
+// A room keeps each identity's last session, so that leaving and coming back sheds nothing that the app's server has decided.
+
+// departedSize stands for the other fields of the record that a decision keeps alive.
+const departedSize = 64
+
+// Subject is a member or a departed participant.
+type Subject interface {
+	GetRulings() map[string]*logpb.Ruling
+	GetOverride() *logpb.Override
+	GetRejoinedAs() *signalpb.Participant
+}
+
+// DecidedSize is what the decisions about an identity take of a snapshot once it has left.
+func DecidedSize(identity string, who Subject) int {
+	if len(who.GetRulings()) == 0 && who.GetOverride() == nil && who.GetRejoinedAs() == nil {
+		return 0
+	}
+	return departedSize + proto.Size(&logpb.Former{Identity: identity, Rulings: who.GetRulings(), Override: who.GetOverride(), RejoinedAs: who.GetRejoinedAs()})
+}
+
+// DepartedSize is the sum of DecidedSize over those who have left.
+func (e *Entrance) DepartedSize() int { return e.people.decidedSize }
+
+// hasDecisions reports whether a departed participant's next join depends on more than its having been there.
+func hasDecisions(f *logpb.Former) bool {
+	return f.Override != nil || f.RejoinedAs != nil || len(f.AdminAttributes)+len(f.Rulings)+len(f.Silenced) > 0
+}
+
+// awaySecret returns 0 unless only a time-out or a new era ended the session, which may be nil.
+func awaySecret(f *logpb.Former) uint64 { return cmp.Or(f.GetTimedOut(), f.GetInterrupted()) }
+
+func identityHash(identity string) uint64 { return HashStart(HashSecret([]byte(identity))) }
 
 // RecordOf returns what would still hold for a member once she had left.
 func RecordOf(m *logpb.Member) *logpb.Former {
@@ -47,89 +78,72 @@ func shown(o *logpb.Override) bool {
 	return o.GetSigned().GetHidden() && o.Change != nil && o.Change.Hidden != nil && !*o.Change.Hidden
 }
 
-// ApplyDeparture returns the new record of a member who is leaving, for the caller to complete.
-func (e *Entrance) ApplyDeparture(m *logpb.Member) *logpb.Former {
-	added := e.placed(RecordOf(m), m)
-	if e.tracksIdentities() {
-		e.noteStayExit(m)
-		added.Outsider = outsider(m)
-		if m.Override == nil {
-			added.Grants = m.Credentials.GetGrants()
-		}
+// Departure returns the record of a member's session as it would end now, for the caller to complete.
+func (e *Entrance) Departure(m *logpb.Member) *logpb.Former {
+	f, held := RecordOf(m), m.Credentials
+	f.Life, f.Participant, f.Outsider, f.DatesJoins = uint64(e.meetings.MeetingID()), m.Participant.GetId(), outsider(m), held.GetDatesJoins()
+	f.Continues, f.ContinuesLife, f.MayContinue, f.Unanswered = held.GetContinues(), held.GetContinuesLife(), held.GetAskedUs() == 0, unanswered(m)
+	if m.Override == nil {
+		f.Grants = held.GetGrants()
 	}
-	e.remember(added)
-	return added
+	return f
 }
 
-func (e *Entrance) remember(added *logpb.Former) {
-	excess := max(0, len(e.recent)+1-rememberedDepartures)
-	for _, departed := range e.recent[:excess] { // A log that an earlier release lowered can have several too many.
-		departed = proto.CloneOf(departed)
-		departed.Grants = nil
-		e.archive.add(departed)
+// ApplyDeparture takes a member who leaves, and the record of her session.
+func (e *Entrance) ApplyDeparture(m *logpb.Member, session *logpb.Former) {
+	if !e.tracksIdentities() {
+		session.Outsider, session.Grants = false, nil
+	} else if !m.Participant.GetGrants().GetHidden() {
+		exit := &logpb.Exit{Identity: session.Identity, Participant: session.Participant, WantedUs: m.Credentials.GetWantedUs()}
+		e.exits = slice.Newest(append(e.exits, exit), rememberedDepartures)
 	}
-	e.recent = append(e.recent[excess:], added)
+	e.people.change(session.Identity, func(r *record) { r.last, r.archived = session, false })
 }
 
-// ApplyOverride takes a change of the grants of an identity that is not in the room.
+// FormerIdentity returns the identity that had an id in one of the last visible sessions to end, or else "".
+// A moderator decides about somebody whom her page shows, who may by then have left, or be back under a new id.
+func (e *Entrance) FormerIdentity(id uint32) string {
+	if i := slices.IndexFunc(e.exits, func(exit *logpb.Exit) bool { return exit.Participant == id }); i >= 0 {
+		return e.exits[i].Identity
+	}
+	return ""
+}
+
+// ApplyOverride takes a change of the grants of an identity that is not in the room. She may not have been handed her pass yet.
 func (e *Entrance) ApplyOverride(identity string, override *logpb.Override) {
-	if e.Departed(identity) == nil {
-		e.remember(&logpb.Former{Identity: identity, Outsider: true})
+	r := e.recall(identity)
+	r.last, r.pass = cmp.Or(proto.CloneOf(r.last), &logpb.Former{Identity: identity, Outsider: true}), proto.CloneOf(r.pass)
+	r.last.Override, r.last.Grants = override, nil
+	if r.pass != nil {
+		r.pass.Pass.Decided.Override = override
 	}
-	e.amend(identity, func(departed *logpb.Former) *logpb.Former {
-		departed = proto.CloneOf(departed)
-		departed.Override, departed.Grants = override, nil
-		return departed
-	})
-	e.overridePass(identity, override)
+	e.people.put(r)
 }
 
-// amend replaces the record of an identity, if it has one.
-func (e *Entrance) amend(identity string, change func(*logpb.Former) *logpb.Former) {
-	if i := e.recent.index(identity); i >= 0 {
-		e.recent[i] = change(e.recent[i])
-	} else if departed := e.archive.take(identity); departed != nil {
-		e.archive.add(change(departed))
+// recall returns an identity's record for a change, with its last session even if only the fact of that was kept.
+func (e *Entrance) recall(identity string) record {
+	r := e.people.of(identity)
+	if last := e.Departed(identity); last != r.last {
+		r.last, r.archived = last, true
+		e.people.attended = slice.Without(e.people.attended, identityHash(identity))
 	}
-}
-
-func (f *departures) index(identity string) int {
-	return slices.IndexFunc(*f, func(departed *logpb.Former) bool { return departed.Identity == identity })
-}
-
-// find returns nil if the identity is not listed.
-func (f *departures) find(identity string) *logpb.Former {
-	if i := f.index(identity); i >= 0 {
-		return (*f)[i]
-	}
-	return nil
+	return r
 }
 
 // Departed returns what holds for an identity that has left the meeting, or else nil.
 func (e *Entrance) Departed(identity string) *logpb.Former {
-	if departed := e.recent.find(identity); departed != nil {
-		return departed
+	last, attended := e.people.of(identity).last, e.people.attended
+	if last == nil && len(attended) > 0 && slices.Contains(attended, identityHash(identity)) {
+		// Its token may last for any time, and its session may follow any other.
+		return &logpb.Former{Identity: identity, ExpiresUs: math.MaxInt64, Life: math.MaxUint64}
 	}
-	return e.archive.find(identity)
-}
-
-// takeDeparted is Departed for an identity that is back.
-func (e *Entrance) takeDeparted(identity string) *logpb.Former {
-	i := e.recent.index(identity)
-	if i < 0 {
-		return e.archive.take(identity)
-	}
-	departed := e.recent[i]
-	e.recent = slices.Delete(e.recent, i, i+1)
-	return departed
+	return last
 }
 
 // LastSession returns what holds for an identity that is in the meeting or has been, or else nil.
 func (e *Entrance) LastSession(identity string) *logpb.Former {
 	if m := e.present.Identified(identity); m != nil {
-		session := RecordOf(m)
-		session.Outsider, session.Grants, session.Continues = outsider(m), m.Credentials.GetGrants(), m.Credentials.GetContinues()
-		return session
+		return e.Departure(m)
 	}
 	return e.Departed(identity)
 }
@@ -155,7 +169,9 @@ func (e *Entrance) away(secret []byte) *logpb.Former {
 func MayForget(ids uint32) bool { return ids > rememberedDepartures }
 
 // RecentlyDeparted is Departed for the last to leave.
-func (e *Entrance) RecentlyDeparted(identity string) *logpb.Former { return e.recent.find(identity) }
-
-// DecidedAbout returns at least the departed participants about whom the app or a moderator has decided something.
-func (e *Entrance) DecidedAbout() []*logpb.Former { return slices.Concat(e.recent, e.archive.sorted()) }
+func (e *Entrance) RecentlyDeparted(identity string) *logpb.Former {
+	if r := e.people.of(identity); !r.archived {
+		return r.last
+	}
+	return nil
+}

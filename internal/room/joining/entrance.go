@@ -6,8 +6,9 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/room/epochs"
-	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -38,80 +39,100 @@ type Entrance struct {
 	present  Participants
 	meetings *epochs.Meetings
 
-	// policy is nil until it is first set. It and each guest are replaced and never changed.
+	// policy is nil until it is first set. It is replaced and never changed.
 	policy *signalpb.Policy
-	// guests are those who wait, or were admitted and have yet to join, oldest first.
-	guests []*logpb.Guest
-	// returning has those whom a new era put out, until they are back.
-	returning places
-
-	recent  departures
-	archive archive
-	// stayExits and guestExits say who left last, oldest first.
-	stayExits, guestExits []*logpb.Exit
+	people people
+	// exits has the ids of the last visible sessions to end, oldest first.
+	exits []*logpb.Exit
 	// spent has the secrets of the last to leave.
 	spent []uint64
 	// arrivals is nil in a log of the first two releases.
 	arrivals *logpb.Arrivals
 
-	// passes wait for those who have been moved, oldest first.
-	passes []*logpb.KeptPass
-	// invitations are for those whom other rooms move here.
-	invitations invitations
-
-	removals removals
 	// These are how far wall time, and the app's clock, are known to run ahead of the room's.
 	clockSkewUs, issuerAheadUs int64
 	// wallAheadUs is that of the entry which is being applied.
 	wallAheadUs int64
 }
 
-// Restore is the inverse of SaveTo.
+// Restore is the inverse of SaveTo. A snapshot has a list for each group of people.
 func Restore(from *logpb.State, present Participants, meetings *epochs.Meetings) Entrance {
-	e := Entrance{
-		present: present, meetings: meetings, policy: from.Policy, guests: from.Guests, returning: restorePlaces(from.Returning),
-		recent: from.Formers, archive: restoreArchive(from), spent: from.Departed, arrivals: from.Arrivals,
-		stayExits: from.StayExits, guestExits: from.GuestExits, invitations: restoreInvitations(from.Invitations),
-		passes: slices.Clone(from.Passes), removals: removals{}, clockSkewUs: from.ClockSkewUs, issuerAheadUs: from.IssuerAheadUs,
+	p := people{byIdentity: map[string]record{}, bySecret: map[uint64]string{}, attended: from.Attended}
+	for _, f := range slices.Concat(from.Decided, from.Sleepers) {
+		p.change(f.Identity, func(r *record) { r.last, r.archived = f, true })
 	}
-	for _, r := range from.Removals {
-		e.removals[r.Identity] = r
+	for _, f := range from.Formers {
+		p.change(f.Identity, func(r *record) { r.last, r.archived = f, false })
 	}
-	return e
+	for _, guest := range from.Guests {
+		p.change(guest.Guest.GetIdentity(), func(r *record) { r.guest = guest })
+	}
+	for _, exit := range from.GuestExits {
+		p.change(exit.Identity, func(r *record) { r.guestExit = exit })
+	}
+	for _, place := range from.Returning {
+		p.change(place.Identity, func(r *record) { r.place = place.State })
+	}
+	for _, kept := range from.Passes {
+		p.change(kept.Pass.GetParticipant().GetIdentity(), func(r *record) { r.pass = kept })
+	}
+	for _, invitation := range from.Invitations {
+		p.change(invitation.Identity, func(r *record) { r.invitation = invitation })
+	}
+	for _, removal := range from.Removals {
+		p.change(removal.Identity, func(r *record) { r.removal = removal })
+	}
+	return Entrance{
+		present: present, meetings: meetings, policy: from.Policy, people: p, exits: from.StayExits, spent: from.Departed,
+		arrivals: from.Arrivals, clockSkewUs: from.ClockSkewUs, issuerAheadUs: from.IssuerAheadUs,
+	}
 }
 
 // SaveTo fills in this part of a snapshot, which then shares memory with e.
 func (e *Entrance) SaveTo(to *logpb.State) {
-	to.Policy, to.Guests, to.Returning = e.policy, e.guests, e.returning.sorted()
-	to.Formers, to.Decided, to.Sleepers, to.Attended = e.recent, e.archive.sorted(), e.archive.queued(), e.archive.attended
-	to.Departed, to.Arrivals, to.Passes = e.spent, e.arrivals, e.passes
-	to.StayExits, to.GuestExits, to.Invitations = e.stayExits, e.guestExits, e.invitations.sorted()
-	to.Removals, to.ClockSkewUs, to.IssuerAheadUs = e.removals.sorted(), e.clockSkewUs, e.issuerAheadUs
+	p, last := &e.people, func(r record) *logpb.Former { return r.last }
+	to.Formers, to.Decided, to.Sleepers, to.Attended = listOf(p, recent, last), listOf(p, decided, last), listOf(p, dormant, last), p.attended
+	to.Guests = listOf(p, waiting, func(r record) *logpb.Guest { return r.guest })
+	to.GuestExits = listOf(p, goneGuests, func(r record) *logpb.Exit { return r.guestExit })
+	to.Returning = listOf(p, returning, func(r record) *signalpb.Guest { return &signalpb.Guest{Identity: r.identity, State: r.place} })
+	to.Passes = listOf(p, moved, func(r record) *logpb.KeptPass { return r.pass })
+	to.Invitations = listOf(p, invited, func(r record) *logpb.Invitation { return r.invitation })
+	to.Removals = listOf(p, removed, func(r record) *logpb.Removal { return r.removal })
+	to.Policy, to.StayExits, to.Departed, to.Arrivals = e.policy, e.exits, e.spent, e.arrivals
+	to.ClockSkewUs, to.IssuerAheadUs = e.clockSkewUs, e.issuerAheadUs
 }
 
 // RemembersUntilUs is when, on the room's clock, the last repeat of a join or the last removed participant's token stops depending on the log.
 func (e *Entrance) RemembersUntilUs() int64 {
-	return max(e.arrivals.GetGuestsUntilUs(), e.removals.untilUs())
+	untilUs := e.arrivals.GetGuestsUntilUs()
+	for identity := range e.people.groups[removed] {
+		removal := e.Removal(identity)
+		untilUs = max(untilUs, removal.ExpiresUs, removal.UntilUs)
+	}
+	return untilUs
 }
 
-// ApplyJoin takes an identity off every list, and returns the record of its last session, which may be nil.
+// ApplyJoin ends all that waited for an identity, and returns the record of its last session, which may be nil.
 func (e *Entrance) ApplyJoin(identity string, token *logpb.Credentials, nowUs int64) *logpb.Former {
-	e.invitations.noteJoin(identity, token)
-	e.drop(identity)
-	e.dropPass(identity)
 	e.noteToken(token, nowUs)
-	e.noteReturn(identity)
-	departed := e.takeDeparted(identity)
-	if hash := departed.GetInterrupted(); hash != 0 && e.arrivals != nil {
-		e.arrivals.Ended = slice.Newest(append(e.arrivals.Ended, hash), rememberedEnded)
+	r := e.recall(identity)
+	if hash := r.last.GetInterrupted(); hash != 0 && e.arrivals != nil {
+		e.noteEnded(hash)
 	}
-	return departed
+	if r.removal != nil && e.tracksIdentities() {
+		r.removal = proto.CloneOf(r.removal)
+		r.removal.Returned = true
+	}
+	e.people.put(record{identity: identity, guestExit: r.guestExit, invitation: afterJoin(r.invitation, token), removal: r.removal})
+	return r.last
 }
 
 // ApplyFinalEnd forgets a meeting that no other continues. It cannot wait for the next one's start, whose first join is decided before that.
 func (e *Entrance) ApplyFinalEnd() {
-	e.policy, e.returning, e.recent, e.archive = nil, nil, nil, archive{}
-	e.stayExits, e.guestExits = nil, nil
+	e.policy, e.exits, e.people.attended = nil, nil, nil
+	e.people.changeAll(func(r *record) {
+		*r = record{identity: r.identity, pass: r.pass, invitation: r.invitation, removal: r.removal}
+	}, recent, decided, dormant, goneGuests, returning)
 }
 
 // ApplyFreshStart takes the start of a meeting that continues no other.
@@ -119,12 +140,16 @@ func (e *Entrance) ApplyFreshStart(nowUs int64) {
 	if !e.tracksIdentities() {
 		e.issuerAheadUs = 0
 	}
-	e.expireRemovals(nowUs)
+	e.people.changeAll(func(r *record) {
+		if !CarriesOver(r.removal, nowUs) {
+			r.removal = nil
+		}
+	}, removed)
 }
 
 // ApplyEmptyWaitingRoom drops every guest, and keeps the policy.
 func (e *Entrance) ApplyEmptyWaitingRoom() {
-	e.guests = nil //mutant:keep-policy
+	e.people.changeAll(func(r *record) { r.guest = nil }, waiting) //mutant:keep-policy
 }
 
 func (e *Entrance) tracksIdentities() bool { return e.present.Version() >= version.AbsentPeople }

@@ -1,10 +1,7 @@
 package joining
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -20,53 +17,13 @@ import (
 // An invitation holds a seat for PassMemory, and lasts for MoveLife.
 const maxInvitations = 4 * MaxParticipants
 
-// invitations has each identity's last, by the identity's hash. They are replaced and never changed.
-type invitations struct {
-	byIdentity map[uint64]*logpb.Invitation
-	seats      int
-}
-
-func restoreInvitations(all []*logpb.Invitation) invitations {
-	restored := invitations{byIdentity: map[uint64]*logpb.Invitation{}}
-	for _, invitation := range all {
-		restored.put(invitation)
-	}
-	return restored
-}
-
-func (v *invitations) sorted() []*logpb.Invitation {
-	return slices.SortedFunc(maps.Values(v.byIdentity), func(a, b *logpb.Invitation) int { return cmp.Compare(a.Identity, b.Identity) })
-}
-
-func (v *invitations) of(identity string) *logpb.Invitation {
-	if len(v.byIdentity) == 0 {
-		return nil
-	}
-	return v.byIdentity[identityHash(identity)]
-}
-
-func (v *invitations) drop(identity uint64) {
-	if v.byIdentity[identity].GetSeat() {
-		v.seats--
-	}
-	delete(v.byIdentity, identity)
-}
-
-func (v *invitations) put(invitation *logpb.Invitation) {
-	v.drop(invitation.Identity)
-	v.byIdentity[invitation.Identity] = invitation
-	if invitation.Seat {
-		v.seats++
-	}
-}
-
-// settle gives an invitation a fate, and frees its seat. One that is nil, or admits nobody, stays as it is.
-func (v *invitations) settle(invitation *logpb.Invitation, fate logpb.Invitation_Fate) {
+// settled returns an invitation with a fate, and without its seat. One that is nil, or admits nobody, stays as it is.
+func settled(invitation *logpb.Invitation, fate logpb.Invitation_Fate) *logpb.Invitation {
 	if admits(invitation) {
 		invitation = proto.CloneOf(invitation)
 		invitation.Fate, invitation.Seat = fate, false
-		v.put(invitation)
 	}
+	return invitation
 }
 
 // admits reports whether an invitation, which may be nil, lets its pass in. She may have missed the answer to her first join.
@@ -90,13 +47,13 @@ func (e *Entrance) Invite(question *clusterpb.Invite, now time.Duration) (*logpb
 	answer, made := &clusterpb.Invited{AskedUs: question.AskedUs}, &logpb.Invitations{}
 	source, taken := sourceHash(question.From, question.FromLife), e.seatsTaken("")
 	for _, mover := range question.People {
-		next := &logpb.Invitation{Identity: identityHash(mover.Identity), Source: source, Participant: mover.Participant, AskedUs: question.AskedUs}
-		last, refusal := e.invitations.byIdentity[next.Identity], e.CheckRemoval(mover.Identity, now)
+		next := &logpb.Invitation{Identity: mover.Identity, Source: source, Participant: mover.Participant, AskedUs: question.AskedUs}
+		last, refusal := e.people.of(mover.Identity).invitation, e.CheckRemoval(mover.Identity, now)
 		switch {
 		case refusal != nil:
 		case answers(last, next):
 			refusal = checkInvitation(last, passIDOf(next))
-		case last == nil && len(e.invitations.byIdentity)+len(made.Invitations) >= maxInvitations:
+		case last == nil && len(e.people.groups[invited])+len(made.Invitations) >= maxInvitations:
 			refusal = refuse(signalpb.Error_CODE_LIMIT, "%d people have been moved to the room in the last %.0f minutes", maxInvitations, MoveLife.Minutes())
 		default:
 			next.Seat, refusal = e.reserveSeat(&taken, mover.Identity, mover.Grants)
@@ -144,60 +101,33 @@ func NotInvited() *signalpb.Error {
 }
 
 // KeepsInvitations reports whether anybody may yet come with a pass.
-func (e *Entrance) KeepsInvitations() bool { return len(e.invitations.byIdentity) > 0 }
+func (e *Entrance) KeepsInvitations() bool { return len(e.people.groups[invited]) > 0 }
 
 // ApplyInvitations takes the entry of Invite.
 func (e *Entrance) ApplyInvitations(made *logpb.Invitations, nowUs int64) {
 	for _, invitation := range made.Invitations {
 		invitation = proto.CloneOf(invitation)
 		invitation.InvitedUs = nowUs
-		e.invitations.put(invitation)
+		e.people.change(invitation.Identity, func(r *record) { r.invitation = invitation })
 	}
 }
 
 // ApplyRevocation turns away all who were invited by some time.
 func (e *Entrance) ApplyRevocation(throughUs int64) {
-	for _, invitation := range e.invitations.sorted() {
-		if invitation.InvitedUs <= throughUs {
-			e.invitations.settle(invitation, logpb.Invitation_FATE_REVOKED)
+	e.people.changeAll(func(r *record) {
+		if r.invitation.InvitedUs <= throughUs {
+			r.invitation = settled(r.invitation, logpb.Invitation_FATE_REVOKED)
 		}
-	}
+	}, invited)
 }
 
-// ApplyMovedOn keeps the pass that had brought an identity here from putting it in two rooms.
-func (e *Entrance) ApplyMovedOn(identity string) {
-	if invitation := e.invitations.of(identity); invitation.GetFate() == logpb.Invitation_FATE_USED {
-		e.invitations.settle(invitation, logpb.Invitation_FATE_OVERTAKEN)
-	}
-}
-
-// noteJoin settles an identity's invitation, unless its client has only joined again by itself.
-func (v *invitations) noteJoin(identity string, credentials *logpb.Credentials) {
-	switch invitation := v.of(identity); {
+// afterJoin settles an identity's invitation, which may be nil, unless its client has only joined again by itself.
+func afterJoin(invitation *logpb.Invitation, credentials *logpb.Credentials) *logpb.Invitation {
+	switch {
 	case credentials.GetPass() == passIDOf(invitation):
-		v.settle(invitation, logpb.Invitation_FATE_USED)
+		return settled(invitation, logpb.Invitation_FATE_USED)
 	case credentials.GetContinuesLife() == 0:
-		v.settle(invitation, logpb.Invitation_FATE_OVERTAKEN)
+		return settled(invitation, logpb.Invitation_FATE_OVERTAKEN)
 	}
-}
-
-// due returns the invitations whose seat or life is over by some time.
-func (v *invitations) due(us int64) (due []*logpb.Invitation) {
-	for _, invitation := range v.byIdentity {
-		age := time.Duration(us-invitation.InvitedUs) * time.Microsecond
-		if age >= MoveLife || invitation.Seat && age >= PassMemory {
-			due = append(due, invitation)
-		}
-	}
-	return due
-}
-
-func (v *invitations) lapse(throughUs int64) {
-	for _, invitation := range v.due(throughUs) {
-		if invitation.Seat {
-			v.settle(invitation, logpb.Invitation_FATE_OPEN)
-		} else {
-			v.drop(invitation.Identity)
-		}
-	}
+	return invitation
 }

@@ -25,31 +25,24 @@ const (
 
 // PassFor returns the pass that waits for a secret's holder, who has been moved, or else nil.
 func (e *Entrance) PassFor(secretHash []byte) *logpb.Pass {
-	start := HashStart(secretHash)
-	for _, kept := range e.passes {
-		if HashStart(kept.SecretHash) == start && subtle.ConstantTimeCompare(kept.SecretHash, secretHash) == 1 {
-			return kept.Pass
-		}
+	if kept := e.people.of(e.people.bySecret[HashStart(secretHash)]).pass; subtle.ConstantTimeCompare(kept.GetSecretHash(), secretHash) == 1 {
+		return kept.GetPass()
 	}
 	return nil
 }
 
 // PassOfStay returns the pass that waits for the stay which a join continues, or else nil. Its client has missed the move.
 func (e *Entrance) PassOfStay(admission *clusterpb.Admission) *logpb.Pass {
-	return e.keptPass(admission.GetParticipant().GetIdentity(), admission.GetPrevious().GetLife(), admission.GetPrevious().GetParticipant())
-}
-
-// keptPass returns the pass that waits for one of an identity's sessions, or else nil.
-func (e *Entrance) keptPass(identity string, meeting uint64, id uint32) *logpb.Pass {
-	if i := e.passIndex(identity); i >= 0 && ended(e.passes[i].Pass, meeting, id) {
-		return e.passes[i].Pass
+	pass, previous := e.people.of(admission.GetParticipant().GetIdentity()).pass.GetPass(), admission.GetPrevious()
+	if previous != nil && ended(pass, previous.Life, previous.Participant) {
+		return pass
 	}
 	return nil
 }
 
-// ended reports whether a pass was issued at the end of a session.
+// ended reports whether a pass, which may be nil, was issued at the end of a session.
 func ended(pass *logpb.Pass, meeting uint64, id uint32) bool {
-	return pass.FromLife == meeting && pass.Decided.GetParticipant() == id
+	return pass != nil && pass.FromLife == meeting && pass.Decided.GetParticipant() == id
 }
 
 // BelongsTo reports whether a pass began a session of this room, or ended it. The session may be nil.
@@ -64,11 +57,11 @@ func (e *Entrance) PassLapsed(admission *clusterpb.Admission, now time.Duration)
 	case pass.GetUntilUs() == 0 || admission.HasToken:
 		return false
 	case LeadsBack(pass):
-		return now.Microseconds() >= pass.UntilUs && e.keptPass(identity, pass.FromLife, pass.Decided.GetParticipant()) == nil
+		return now.Microseconds() >= pass.UntilUs && !ended(e.people.of(identity).pass.GetPass(), pass.FromLife, pass.Decided.GetParticipant())
 	case admission.Previous == nil: // CheckPass says why any other invitation does not admit her.
-		return e.invitations.of(identity) == nil
+		return e.people.of(identity).invitation == nil
 	}
-	return passIDOf(e.invitations.of(identity)) != PassID(pass)
+	return passIDOf(e.people.of(identity).invitation) != PassID(pass)
 }
 
 // AfterWholeFeed returns a pass, which may be nil, for a client that has been told of all that was done to its tracks.
@@ -105,7 +98,7 @@ func (e *Entrance) CheckPass(admission *clusterpb.Admission) *signalpb.Error {
 	case LeadsBack(pass), !pass.Invited:
 		return nil
 	}
-	return checkInvitation(e.invitations.of(identity), PassID(pass))
+	return checkInvitation(e.people.of(identity).invitation, PassID(pass))
 }
 
 // stayedSince reports whether an identity has joined in another way since this room gave it a pass.
@@ -123,40 +116,26 @@ func (e *Entrance) OpensDoor(pass *logpb.Pass) bool {
 	if pass == nil || LeadsBack(pass) {
 		return pass != nil && e.meetings.GoesOn(epochs.Epoch(pass.FromLife))
 	}
-	return checkInvitation(e.invitations.of(pass.Participant.GetIdentity()), PassID(pass)) == nil
+	return checkInvitation(e.people.of(pass.Participant.GetIdentity()).invitation, PassID(pass)) == nil
 }
-
-// WallUs turns a time on the room's clock into wall time, which all rooms share.
-func (e *Entrance) WallUs(roomUs int64) int64 { return roomUs + e.clockSkewUs }
 
 // ApplyPass keeps a pass, also past the meeting's end: an app may end a breakout as soon as it has moved everybody out.
-func (e *Entrance) ApplyPass(kept *logpb.KeptPass) { e.passes = append(e.passes, kept) }
+// The one that had brought her here is then spent, or it would put her in two rooms.
+func (e *Entrance) ApplyPass(secretHash []byte, pass *logpb.Pass, nowUs int64) {
+	r := e.people.of(pass.Participant.Identity)
+	r.pass = &logpb.KeptPass{SecretHash: secretHash, Pass: pass, UntilUs: nowUs + PassMemory.Microseconds()}
+	if r.invitation.GetFate() == logpb.Invitation_FATE_USED {
+		r.invitation = settled(r.invitation, logpb.Invitation_FATE_OVERTAKEN)
+	}
+	e.people.put(r)
+}
 
 // KeepsPasses reports whether any pass still waits for its holder.
-func (e *Entrance) KeepsPasses() bool { return len(e.passes) > 0 }
-
-func (e *Entrance) passIndex(identity string) int {
-	return slices.IndexFunc(e.passes, func(kept *logpb.KeptPass) bool { return kept.Pass.GetParticipant().GetIdentity() == identity })
-}
-
-// dropPass is for an identity that is back, or has been removed.
-func (e *Entrance) dropPass(identity string) {
-	if i := e.passIndex(identity); i >= 0 {
-		e.passes = slices.Delete(e.passes, i, i+1)
-	}
-}
+func (e *Entrance) KeepsPasses() bool { return len(e.people.groups[moved]) > 0 }
 
 // RemovedSinceMove reports whether a departure was by a move, and its identity has been removed since.
 func (e *Entrance) RemovedSinceMove(left *signalpb.Leave) bool {
 	return left.Reason == signalpb.Leave_REASON_MOVED && e.Departed(left.Identity).GetRemoved()
-}
-
-// overridePass gives a change of grants to somebody who may not have been handed her pass yet.
-func (e *Entrance) overridePass(identity string, override *logpb.Override) {
-	if i := e.passIndex(identity); i >= 0 {
-		e.passes[i] = proto.CloneOf(e.passes[i])
-		e.passes[i].Pass.Decided.Override = override
-	}
 }
 
 // AdmissionBy describes the join of a pass's holder, as if she had shown the token that she first joined with.

@@ -3,11 +3,11 @@ package joining
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/room/epochs"
-	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -35,11 +35,10 @@ func (e *Entrance) whyOver(meeting epochs.Epoch) *signalpb.Error {
 
 // Suspended returns a secret's session, if only a time-out or a new era has ended that.
 func (e *Entrance) Suspended(secretHash []byte) *logpb.Former {
-	hash := HashStart(secretHash)
-	if i := slices.IndexFunc(e.recent, func(f *logpb.Former) bool { return awaySecret(f) == hash }); i >= 0 {
-		return e.recent[i]
+	if last := e.people.of(e.people.bySecret[HashStart(secretHash)]).last; awaySecret(last) != 0 {
+		return last
 	}
-	return e.archive.bySecret[hash]
+	return nil
 }
 
 // Continued returns what a join's credentials say of the session that it continues.
@@ -54,14 +53,6 @@ func Continued(previous *signalpb.PreviousStay) uint32 {
 // A request shows nothing if a gateway makes them for her.
 func unanswered(m *logpb.Member) bool {
 	return m.SealedKeys == nil && (m.Counter == 0 || m.Credentials.GetTransport().GetGatewayDtls())
-}
-
-// placed gives the record of a session its place among the identity's others.
-func (e *Entrance) placed(f *logpb.Former, m *logpb.Member) *logpb.Former {
-	held := m.GetCredentials()
-	f.Life, f.Participant, f.DatesJoins = uint64(e.meetings.MeetingID()), m.Participant.GetId(), held.GetDatesJoins()
-	f.Continues, f.ContinuesLife, f.MayContinue, f.Unanswered = held.GetContinues(), held.GetContinuesLife(), held.GetAskedUs() == 0, unanswered(m)
-	return f
 }
 
 // yields reports whether a session gives way to a join that continues an earlier one. It does if it may be that
@@ -80,10 +71,7 @@ func (e *Entrance) checkPrevious(identity string, previous *signalpb.PreviousSta
 	if previous == nil {
 		return nil
 	}
-	last := e.Departed(identity)
-	if m := e.present.Identified(identity); m != nil {
-		last = e.placed(&logpb.Former{Outsider: outsider(m)}, m)
-	}
+	last := e.LastSession(identity)
 	// Ids rise only within a meeting. The log may have lost hers, and have an earlier one. 0 is for what is not known.
 	order, meeting := 0, previous.Life
 	if previous.Participant == 0 { // A guest names her meeting by any of its epochs.
@@ -97,15 +85,17 @@ func (e *Entrance) checkPrevious(identity string, previous *signalpb.PreviousSta
 	}
 	// A guest has no id. Whoever had been in the meeting, and was not removed, would not have waited.
 	afterWait := order == 0 && previous.Participant == 0 && last.GetParticipant() != 0 && !last.Outsider
+	// A guest came with a token that any removal before her wait had let pass.
+	removedSince := order > 0 || order == 0 && previous.Participant != 0 || afterWait && last.Unanswered
+	logLacksIt := previous.Participant != 0 && (last == nil || order < 0)
 	switch {
 	case previous.Life != 0 && !e.meetings.GoesOn(epochs.Epoch(previous.Life)):
 		return e.whyOver(epochs.Epoch(previous.Life))
-	// A guest came with a token that any removal before her wait had let pass.
-	case last.GetRemoved() && e.removals[identity] != nil && (order > 0 || order == 0 && previous.Participant != 0 || afterWait && last.Unanswered):
+	case last.GetRemoved() && e.Removal(identity) != nil && removedSince:
 		return refuse(signalpb.Error_CODE_FORBIDDEN, "you were removed from the room")
 	case order > 0 && !e.yields(last, previous), afterWait && !last.Removed && !last.Unanswered:
 		return JoinedElsewhere()
-	case previous.Participant != 0 && (last == nil || order < 0) && !e.meetings.Recovered(previous.Life, previous.Participant): //mutant:stay-lost
+	case logLacksIt && !e.meetings.Recovered(previous.Life, previous.Participant): //mutant:stay-lost
 		return SessionLost()
 	}
 	return nil
@@ -115,8 +105,32 @@ func (e *Entrance) checkPrevious(identity string, previous *signalpb.PreviousSta
 // the log for a while. If the meeting ended and its log went, a latecomer would start it again.
 func (e *Entrance) ApplyRecovery(session *logpb.Former, nowUs int64) {
 	e.meetings.ApplyContinuation(session)
-	if e.arrivals != nil {
-		e.arrivals.Ended = slice.Newest(append(e.arrivals.Ended, session.Interrupted), rememberedEnded) //mutant:recovered-secret
-		e.arrivals.GuestsUntilUs = max(e.arrivals.GuestsUntilUs, nowUs+RecoveryTime.Microseconds())
+	e.noteEnded(session.Interrupted) //mutant:recovered-secret
+	e.keepLog(nowUs, RecoveryTime)
+}
+
+// ApplyNewEra comes before a new era puts the members out. The log may lack a removal, so it vouches for nobody who had timed out.
+// A guest who was admitted waits again, since nobody could take that back while she is in no list.
+func (e *Entrance) ApplyNewEra(members []*logpb.Member) {
+	e.people.changeAll(func(r *record) {
+		r.last = proto.CloneOf(r.last)
+		r.last.Interrupted, r.last.TimedOut = awaySecret(r.last), 0
+	}, recent, decided, dormant)
+	e.people.changeAll(func(r *record) { r.place = signalpb.Guest_STATE_WAITING }, waiting)
+	for _, m := range members {
+		if !m.Participant.GetGrants().GetHidden() {
+			e.people.change(m.Participant.GetIdentity(), func(r *record) { r.place = signalpb.Guest_STATE_ADMITTED })
+		}
 	}
 }
+
+// LapsePlaces returns the entry that frees the places which are still kept, or nil if there are none.
+func (e *Entrance) LapsePlaces() *logpb.Entry {
+	if len(e.people.groups[returning]) == 0 {
+		return nil
+	}
+	return &logpb.Entry{Detail: &logpb.Entry_PlacesLapsed{PlacesLapsed: true}}
+}
+
+// ApplyLapse takes that entry.
+func (e *Entrance) ApplyLapse() { e.people.changeAll(func(r *record) { r.place = 0 }, returning) }

@@ -1,17 +1,26 @@
 package joining
 
 import (
-	"github.com/lanternwork/lantern/internal/room/epochs"
-	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // Everybody who is not hidden takes a seat. A moderator gets one even in a full room.
 
-// seated reports whether a seat is kept for a guest, who may be nil.
-func seated(g *logpb.Guest) bool {
-	return g.GetGuest().GetState() == signalpb.Guest_STATE_ADMITTED && !g.Grants.GetHidden()
+// holdsSeat reports whether a seat is kept for an identity that was admitted, invited or shown, or is returning, and has yet to join.
+func (r record) holdsSeat() bool {
+	asGuest := r.admittedGuest() && !r.guest.Grants.GetHidden()
+	forStage := r.staysHere() && visible(r.pass.Pass)
+	return asGuest || forStage || r.place == signalpb.Guest_STATE_ADMITTED || r.invitation.GetSeat()
+}
+
+func (r record) admittedGuest() bool {
+	return r.guest.GetGuest().GetState() == signalpb.Guest_STATE_ADMITTED
+}
+
+// staysHere reports whether an identity is being shown or hidden in this meeting.
+func (r record) staysHere() bool {
+	return r.pass != nil && r.pass.Pass.To == "" && r.pass.Pass.FromLife == r.last.GetLife()
 }
 
 // visible reports whether the holder of a pass will be in the roster.
@@ -22,31 +31,12 @@ func visible(pass *logpb.Pass) bool {
 	return !pass.Grants.GetHidden()
 }
 
-// SeatsHeld counts those, besides one, who were admitted, invited or shown, or are returning, and have yet to join.
-func (e *Entrance) SeatsHeld(besides string) (seats int) {
-	for _, g := range e.guests {
-		if seated(g) && g.Guest.Identity != besides {
-			seats++
-		}
+// SeatsHeld counts those that are kept for others than one identity.
+func (e *Entrance) SeatsHeld(besides string) int {
+	if e.people.of(besides).holdsSeat() {
+		return len(e.people.groups[seated]) - 1
 	}
-	for _, kept := range e.passes {
-		if e.keepsSeat(kept) && kept.Pass.Participant.GetIdentity() != besides {
-			seats++
-		}
-	}
-	if e.invitations.of(besides).GetSeat() {
-		seats--
-	}
-	return seats + e.invitations.seats + e.returning.seats(besides)
-}
-
-// staysHere reports whether the holder of a pass is being shown or hidden in this meeting.
-func (e *Entrance) staysHere(kept *logpb.KeptPass) bool {
-	return kept.Pass.To == "" && e.meetings.GoesOn(epochs.Epoch(kept.Pass.FromLife))
-}
-
-func (e *Entrance) keepsSeat(kept *logpb.KeptPass) bool {
-	return e.staysHere(kept) && visible(kept.Pass)
+	return len(e.people.groups[seated])
 }
 
 // occupancy counts the seats that are taken or held, and with those the hidden participants too.
@@ -75,7 +65,7 @@ func (e *Entrance) checkCapAt(taken occupancy, identity string, grants *signalpb
 // reserveSeat counts one more invitation, and reports whether that must hold a seat.
 func (e *Entrance) reserveSeat(taken *occupancy, identity string, grants *signalpb.Grants) (holds bool, refusal *signalpb.Error) {
 	if e.hasSeat(identity) {
-		return e.invitations.of(identity).GetSeat(), nil
+		return e.people.of(identity).holdsSeat(), nil
 	}
 	if refusal := e.checkCapAt(*taken, identity, grants); refusal != nil {
 		return false, refusal
@@ -89,18 +79,7 @@ func (e *Entrance) reserveSeat(taken *occupancy, identity string, grants *signal
 
 func (e *Entrance) hasSeat(identity string) bool {
 	m := e.present.Identified(identity)
-	inRoster := m != nil && !m.Participant.GetGrants().GetHidden()
-	admitted := seated(e.Guest(identity)) || e.returning[identity] == signalpb.Guest_STATE_ADMITTED
-	return inRoster || admitted || e.invitations.of(identity).GetSeat()
-}
-
-// holdsSeat reports whether a join only takes the seat that its identity has already.
-func (e *Entrance) holdsSeat(admission *clusterpb.Admission) bool {
-	identity := admission.GetParticipant().GetIdentity()
-	if i := e.passIndex(identity); i >= 0 && LeadsBack(admission.Pass) && e.keepsSeat(e.passes[i]) {
-		return true
-	}
-	return e.hasSeat(identity)
+	return m != nil && !m.Participant.GetGrants().GetHidden() || e.people.of(identity).holdsSeat()
 }
 
 // RoomFull turns away somebody for whom a room has no seat.
@@ -113,9 +92,6 @@ func RoomFull(seats int) *signalpb.Error {
 
 // AwaitsHidden reports whether an identity would hold a seat if it were shown, though it is not in the room.
 func (e *Entrance) AwaitsHidden(identity string) bool {
-	if guest := e.Guest(identity); guest.GetGuest().GetState() == signalpb.Guest_STATE_ADMITTED {
-		return guest.Grants.GetHidden()
-	}
-	i := e.passIndex(identity)
-	return i >= 0 && e.staysHere(e.passes[i]) && !visible(e.passes[i].Pass)
+	r := e.people.of(identity)
+	return (r.admittedGuest() || r.staysHere()) && !r.holdsSeat()
 }

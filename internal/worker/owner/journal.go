@@ -50,7 +50,7 @@ func (j *journal) propose(entry *logpb.Entry) {
 	}
 	entry.Summaries = j.summariesOf(entry.Event)
 	if room.NeedsTime(entry) {
-		entry.WallAheadUs = j.state.CredibleLead(j.host.Wall().UnixMicro() - now.Microseconds())
+		entry.WallAheadUs = j.state.CredibleLead(entry, j.host.Wall().UnixMicro()-now.Microseconds())
 	}
 	if err := j.Propose(entry, now); err != nil {
 		panic(err) // As in mustMarshal.

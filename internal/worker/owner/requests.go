@@ -155,7 +155,13 @@ func (r *requests) agreedSkew(gatewaysUs int64) int64 {
 // decide logs all that a command comes to, or only its refusal, and returns the outcome.
 func (r *requests) decide(command *clusterpb.Command, afford func([]*logpb.Entry)) *signalpb.Event {
 	entries := r.state.Decide(command, afford)
-	entries[len(entries)-1].ClockSkewUs = r.agreedSkew(command.ClockSkewUs)
+	skewUs := r.state.ClockSkewUs()
+	if command.ClockSkewUs != 0 {
+		skewUs = r.agreedSkew(command.ClockSkewUs)
+	}
+	for _, entry := range entries {
+		entry.ClockSkewUs = skewUs
+	}
 	outcome := entries[len(entries)-1].Event
 	if outcome.GetRejected().GetCode() == signalpb.Error_CODE_FULL && !command.Retry {
 		return outcome // A rejection takes space too, and no other copy of the command exists.
