@@ -27,6 +27,9 @@ func TestPanel(t *testing.T) {
 	}
 	const own, kill = "http://127.0.0.1:7880/dev/", `{"do": "kill", "target": "g1", "for_ms": 500}`
 
+	if status, answer := ask(http.MethodGet, "http://127.0.0.1:7880/agent", "", ""); !strings.Contains(answer, "no access token") {
+		t.Errorf("an agent's server gets %d %s", status, answer)
+	}
 	for _, step := range []struct {
 		url, site, body string
 		status          int

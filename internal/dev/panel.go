@@ -67,6 +67,7 @@ func (p *panel) handler() http.Handler {
 		mux.Handle(pattern, first)
 		protection.AddInsecureBypassPattern(pattern)
 	}
+	mux.Handle("/agent", first)
 	mux.Handle("/twirp/", first)
 	mux.Handle("/v1/", first)
 	return localOnly(protection.Handler(mux))
