@@ -7,6 +7,26 @@ info:
 security:
   - adminToken: []
 paths:
+  /v1/cell:
+    get:
+      operationId: getRoomCell
+      parameters:
+        - description: The room's name.
+          in: query
+          name: room
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/admin.RoomCell'
+          description: Done.
+        default:
+          $ref: '#/components/responses/Error'
+      summary: Say which cell's gateways a room's people should be sent to
   /v1/recordings:
     get:
       operationId: listRecordings
@@ -1462,6 +1482,14 @@ components:
         worker:
           type: string
       type: object
+    admin.RoomCell:
+      description: 'RoomCell is a hint: any gateway serves any room, and those of its cell do so at the least cost.'
+      properties:
+        cell:
+          description: From 1. The room need not exist.
+          format: int64
+          type: integer
+      type: object
     admin.Rooms:
       properties:
         rooms:
@@ -1522,6 +1550,10 @@ components:
         available:
           description: Unless this is set, all that is known is which nodes the gateway reaches.
           type: boolean
+        borrowed_workers:
+          description: The workers of other cells that it counts on, and how many of its rooms they have.
+          format: int64
+          type: integer
         era:
           format: int64
           type: integer
@@ -1538,8 +1570,21 @@ components:
           items:
             $ref: '#/components/schemas/admin.Node'
           type: array
+        participants:
+          format: int64
+          type: integer
         pending_shards:
           description: By this shard's list, how many shards are being added and have no names yet. They are not among the shards.
+          format: int64
+          type: integer
+        ready_workers:
+          description: Those of its cell, and those that serve every shard. The first shard is cell 1.
+          format: int64
+          type: integer
+        rooms:
+          format: int64
+          type: integer
+        rooms_away:
           format: int64
           type: integer
         sealed:
@@ -1590,6 +1635,9 @@ components:
         build:
           description: That of the gateway.
           type: string
+        cells:
+          description: Some worker has a cell.
+          type: boolean
         gateway:
           description: The gateway that answered.
           type: string
@@ -1672,6 +1720,10 @@ components:
         build:
           type: string
         capacity:
+          format: int64
+          type: integer
+        cell:
+          description: Its --cell, or 0 if it serves every shard.
           format: int64
           type: integer
         host:

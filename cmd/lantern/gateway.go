@@ -15,6 +15,7 @@ type gatewayCommand struct {
 	Credentials string `required:"" placeholder:"DIR" help:"The gateway folder from 'lantern credentials init'."`
 	Name        string `required:"" help:"A name for logs."`
 	shardFlags  `embed:""`
+	cellFlags   `embed:""`
 	Listen      string `required:"" placeholder:"HOST:PORT" help:"Where to serve clients, the admin API and the meeting page."`
 	Ops         string `placeholder:"HOST:PORT" help:"Where to serve /livez, /readyz, /metrics and profiles."`
 
@@ -36,8 +37,8 @@ func (c *gatewayCommand) Validate() error {
 }
 
 func (c *gatewayCommand) Run(ctx context.Context) (err error) {
-	cfg := gateway.Config{Name: c.Name, Build: ops.Version(), Ops: c.Ops}
-	if err := mistakes(checkGiven("--credentials", c.Credentials), checkName(c.Name), c.checkShards(),
+	cfg := gateway.Config{Name: c.Name, Build: ops.Version(), Ops: c.Ops, Cell: c.Cell}
+	if err := mistakes(checkGiven("--credentials", c.Credentials), checkName(c.Name), c.checkShards(), c.checkCell(c.shardFlags),
 		checkListen("--listen", c.Listen), checkOps(c.Ops)); err != nil {
 		return err
 	}

@@ -45,6 +45,9 @@ func (c *statusCommand) Run(ctx context.Context) error {
 			}
 			row(i, shard.GetLeader(), shard.GetTerm(), shard.GetEra(), shard.GetId(), strings.Join(nodes, ", "))
 		}
+		if status.GetCells() {
+			showCells(status.GetShards(), row)
+		}
 	})
 	switch {
 	case err != nil:
@@ -58,5 +61,19 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	case workers[admin.Ready] == 0:
 		return errors.New("no worker is ready")
 	}
+	bare := func(shard *adminpb.Shard) bool { return shard.GetReadyWorkers() == 0 }
+	if i := slices.IndexFunc(status.GetShards(), bare); i >= 0 && status.GetCells() {
+		return fmt.Errorf("cell %d has no ready worker of its own: start some with --cell %d", i+1, i+1)
+	}
 	return nil
+}
+
+func showCells(shards []*adminpb.Shard, row func(...any)) {
+	row()
+	row("CELL", "ROOMS", "PARTICIPANTS", "READY WORKERS", "BORROWED", "ROOMS AWAY")
+	for i, shard := range shards {
+		if shard.GetAvailable() {
+			row(i+1, shard.GetRooms(), shard.GetParticipants(), shard.GetReadyWorkers(), shard.GetBorrowedWorkers(), shard.GetRoomsAway())
+		}
+	}
 }

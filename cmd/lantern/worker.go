@@ -25,6 +25,7 @@ type workerCommand struct {
 	Credentials string `required:"" placeholder:"DIR" help:"The worker folder from 'lantern credentials init'."`
 	Name        string `required:"" help:"A name for logs and for operators."`
 	shardFlags  `embed:""`
+	cellFlags   `embed:""`
 	Listen      string `required:"" placeholder:"HOST:PORT" help:"Where to serve gateways and other workers."`
 	Advertise   string `placeholder:"HOST:PORT" help:"The address that they dial, if it is not --listen."`
 	Ops         string `placeholder:"HOST:PORT" help:"Where to serve /livez, /readyz, /metrics and profiles."`
@@ -99,7 +100,7 @@ func (c *workerCommand) Validate() error {
 func (c *workerCommand) check(media plane.Port) error {
 	_, badMedia := media.Public()
 	found := []error{
-		checkGiven("--credentials", c.Credentials), c.checkShards(), checkName(c.Name), checkText("--host", c.Host), checkText("--zone", c.Zone),
+		checkGiven("--credentials", c.Credentials), c.checkShards(), c.checkCell(c.shardFlags), checkName(c.Name), checkText("--host", c.Host), checkText("--zone", c.Zone),
 		checkListen("--listen", c.Listen), checkOps(c.Ops), checkMediaPort(c.Media.port), badMedia,
 	}
 	if host, _, err := net.SplitHostPort(c.Listen); err == nil && c.Advertise == "" && (host == "" || net.ParseIP(host).IsUnspecified()) {
@@ -127,7 +128,7 @@ func (c *workerCommand) Run(ctx context.Context) (err error) {
 	cfg := worker.Config{
 		Name: c.Name, Host: c.Host, Zone: c.Zone, Build: ops.Version(), Listen: c.Listen, Advertise: c.Advertise, Ops: c.Ops,
 		Media: c.Media.bind(c.MediaAdvertise), MediaAdvertise: c.MediaAdvertise, Loops: c.Loops, Capacity: int(c.Capacity), Bandwidth: c.Bandwidth * 1e6,
-		StopDeadline: c.StopDeadline,
+		StopDeadline: c.StopDeadline, Cell: c.Cell,
 	}
 	if cfg.Loops == 0 {
 		cfg.Loops = runtime.GOMAXPROCS(0)

@@ -25,14 +25,14 @@ type workersCommand struct {
 
 func (c *workersCommand) showWorkers(list *adminpb.Workers) error {
 	return c.show(list, func(row func(...any)) {
-		row("WORKER", "STATE", "ROOMS", "PARTICIPANTS", "CAPACITY", "LOAD", "ADDRESS", "HOST", "ZONE", "BUILD", "AVOIDED", "WAITING")
+		row("WORKER", "STATE", "ROOMS", "PARTICIPANTS", "CAPACITY", "LOAD", "ADDRESS", "HOST", "ZONE", "BUILD", "AVOIDED", "WAITING", "CELL")
 		for _, w := range list.GetWorkers() {
 			avoided := w.GetAvoided()
 			if w.GetAvoidedSeconds() > 0 {
 				avoided += fmt.Sprintf(" (%d s)", w.GetAvoidedSeconds())
 			}
 			row(w.GetName(), w.GetState(), w.GetRooms(), w.GetParticipants(), w.GetCapacity(), fmt.Sprintf("%.0f%%", 100*w.GetLoad()),
-				w.GetAddress(), w.GetHost(), w.GetZone(), w.GetBuild(), avoided, w.GetWaiting())
+				w.GetAddress(), w.GetHost(), w.GetZone(), w.GetBuild(), avoided, w.GetWaiting(), when(w.GetCell() != 0, fmt.Sprint(w.GetCell())))
 		}
 	})
 }

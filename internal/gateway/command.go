@@ -64,7 +64,7 @@ func (g *gateway) pursue(ctx context.Context, m *clusterpb.Command, try admin.Tr
 			return nil, &pending
 		case err != nil:
 		case reply.GetFailure() == clusterpb.Reply_FAILURE_FULL:
-			return refused(session.Full(reply, g.health.noWorker.Load())), nil
+			return refused(session.Full(reply, g.noWorker(shard))), nil
 		case reply.GetFailure() == clusterpb.Reply_FAILURE_BUSY:
 			return refused(tooManyAnswers()), nil
 		case reply.GetClaim() == nil:
@@ -139,6 +139,7 @@ func (g *gateway) attempt(ctx context.Context, shard int, claim *logpb.Claim, m 
 		case <-ctx.Done():
 			return nil
 		case <-time.After(commandRecheck):
+			g.rooms.visit(shard) // Only the directory tells of a successor.
 		}
 	}
 	return nil

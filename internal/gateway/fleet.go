@@ -37,6 +37,8 @@ type fleet struct {
 	mu       sync.Mutex
 	listings map[uint64]listing
 	duties   [shardlist.MaxShards]health.Duty
+	// standsIn has the shards of other cells whose duties count.
+	standsIn shardlist.Positions
 	// undialled means that some witnessed worker may have no link.
 	undialled bool
 	links     map[uint64]*fleetLink
@@ -44,7 +46,7 @@ type fleet struct {
 
 type listing struct {
 	who *logpb.Worker
-	by  map[int]bool
+	by  shardlist.Positions
 }
 
 type fleetLink struct {
@@ -64,25 +66,26 @@ func (f *fleet) update(shard int, listed []*logpb.Worker, unlisted []uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, id := range unlisted {
-		delete(f.listings[id].by, shard)
-		if len(f.listings[id].by) == 0 {
+		if l := f.listings[id]; l.by.Without(shard) == 0 {
 			delete(f.listings, id)
+		} else {
+			f.listings[id] = listing{l.who, l.by.Without(shard)}
 		}
 	}
 	for _, who := range listed {
-		if f.listings[who.GetId()].who == nil {
-			f.listings[who.GetId()] = listing{who, map[int]bool{}}
-		}
-		f.listings[who.GetId()].by[shard], f.undialled = true, true
+		f.listings[who.GetId()], f.undialled = listing{who, f.listings[who.GetId()].by.With(shard)}, true
 	}
 	f.dialWitnessed()
 }
 
 // assign takes a shard's word on which of its workers the gateway witnesses.
-func (f *fleet) assign(shard int, duty *clusterpb.WitnessDuty) {
+func (f *fleet) assign(shard int, standing *clusterpb.Standing) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.duties[shard], f.undialled = health.DutyOf(duty), true
+	f.duties[shard], f.undialled, f.standsIn = health.DutyOf(standing.GetDuty()), true, f.standsIn.Without(shard)
+	if standing.GetStandsIn() {
+		f.standsIn = f.standsIn.With(shard)
+	}
 	f.dialWitnessed()
 }
 
@@ -94,7 +97,7 @@ func (f *fleet) witnesses(id uint64) bool {
 }
 
 func (f *fleet) witnessesLocked(id uint64) bool {
-	for shard := range f.listings[id].by {
+	for shard := range (f.listings[id].by & (f.g.store.Own() | f.standsIn)).All() {
 		if f.duties[shard].Covers(id) {
 			return true
 		}
@@ -151,7 +154,7 @@ func (f *fleet) named(id uint64) *logpb.Worker {
 func (f *fleet) listed(id uint64, shard int) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.listings[id].by[shard]
+	return f.listings[id].by.Has(shard)
 }
 
 // size counts the workers that any shard lists.
@@ -173,6 +176,7 @@ func (f *fleet) repeatReports() {
 type sweptLink struct {
 	*worker
 	witnessed bool
+	listedBy  shardlist.Positions
 }
 
 // sweep makes the links that are due, drops those that are no longer wanted, and appends the rest to workers.
@@ -201,7 +205,7 @@ func (f *fleet) sweep(workers []sweptLink, now time.Time, rollCall, census bool)
 			delete(f.links, id)
 			continue
 		}
-		workers = append(workers, sweptLink{l.worker, witnessed})
+		workers = append(workers, sweptLink{l.worker, witnessed, f.listings[id].by})
 	}
 	return workers
 }

@@ -36,6 +36,7 @@ import (
 	"github.com/lanternwork/lantern/internal/livekit/rtc"
 	"github.com/lanternwork/lantern/internal/livekit/twirp"
 	"github.com/lanternwork/lantern/internal/ops"
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/internal/storeid"
 	"github.com/lanternwork/lantern/internal/web"
@@ -67,6 +68,7 @@ type Config struct {
 	Shards [][]string
 	// StoreIDs is shards.Config.IDs.
 	StoreIDs []storeid.ID
+	Cell     shardlist.Cell
 	// Listener takes clients and admin calls. Run closes it.
 	Listener net.Listener
 	// TLS is for Listener, and may be nil.
@@ -83,6 +85,7 @@ type Config struct {
 type gateway struct {
 	// ctx outlasts the graceful stop.
 	ctx         context.Context
+	cell        shardlist.Cell
 	credentials *credentials.Set
 	turn        *TURN
 	store       *shards.Set
@@ -203,7 +206,7 @@ func (g *gateway) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 }
 
 func start(ctx context.Context, cfg Config, conns *connections, backlog backlog) *gateway {
-	g := &gateway{ctx: ctx, connections: conns, credentials: cfg.Credentials, turn: cfg.TURN, backlog: backlog}
+	g := &gateway{ctx: ctx, cell: cfg.Cell, connections: conns, credentials: cfg.Credentials, turn: cfg.TURN, backlog: backlog}
 	g.clients = &clients{open: map[*client]struct{}{}}
 	g.passingRefusals = rate.NewLimiter(passingRefusalsRate, passingRefusalsBurst)
 	g.unverifiedRepeats = rate.NewLimiter(unverifiedRate, unverifiedBurst)
@@ -216,7 +219,7 @@ func start(ctx context.Context, cfg Config, conns *connections, backlog backlog)
 		IDs:    cfg.StoreIDs,
 		TLS:    cfg.Credentials.ClientTLS(credentials.Store),
 		// The store tells gateways apart by this, and two may have been given one name.
-		Hello: &clusterpb.Hello{Gateway: cfg.Name + "/" + rand.Text()[:8], Build: cfg.Build},
+		Hello: &clusterpb.Hello{Gateway: cfg.Name + "/" + rand.Text()[:8], Build: cfg.Build, Cell: uint32(cfg.Cell)},
 		OnLeader: func(shard int) {
 			<-dialled
 			g.passOverStrangers()
@@ -232,14 +235,17 @@ func start(ctx context.Context, cfg Config, conns *connections, backlog backlog)
 			if news := m.GetDirectory(); news != nil {
 				g.rooms.update(shard, news)
 			} else if standing := m.GetStanding(); standing != nil {
-				g.fleet.assign(shard, standing.GetDuty())
-				if shard == 0 {
+				g.fleet.assign(shard, standing)
+				if shard == g.store.Home() {
 					g.health.unlinked.Store(standing.GetUnlinked())
 				}
 			}
 		},
 	})
 	close(dialled)
+	if g.cell != shardlist.EveryCell {
+		go g.rooms.reviewVisits()
+	}
 	go newWatch(g).run()
 	go g.clients.sweep(ctx, backlog)
 	return g

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -38,8 +37,8 @@ type findings struct {
 	isolated atomic.Bool
 	// unlinked is the store's word that other gateways reach workers, and this one none.
 	unlinked atomic.Bool
-	// noWorker means that the store answers, and that no worker which it lists can be heard.
-	noWorker atomic.Bool
+	// noWorker is a shardlist.Positions: the own shards that answer, while no worker can be heard.
+	noWorker atomic.Uint64
 	// everLinked means that some worker has answered since the gateway started.
 	everLinked atomic.Bool
 	// everCutOff means that the store has been out of reach while it may have served others. A gateway
@@ -51,6 +50,10 @@ type findings struct {
 }
 
 func (h *findings) verdict(shard int) verdict { return verdict(h.verdicts[shard].Load()) }
+
+func (g *gateway) noWorker(shard int) bool {
+	return shardlist.Positions(g.health.noWorker.Load()).Has(shard)
+}
 
 // ready returns why the gateway should get no new clients. It stays ready through
 // a store outage, even one that it started in, as clients still need to resume.
@@ -64,10 +67,10 @@ func (g *gateway) ready() error {
 	if g.connections.full() {
 		return errNoFiles
 	}
-	if g.health.unlinked.Load() && g.store.Available(0) {
+	if g.health.unlinked.Load() && g.store.Available(g.store.Home()) {
 		return errors.New("this gateway reaches no worker, and others do: check the firewall before the workers' --listen ports")
 	}
-	for shard := range g.store.Count() {
+	for shard := range g.store.Own().All() {
 		switch v, synced := g.health.verdict(shard), g.rooms.synced(shard); {
 		case v == shardCutOff, v == shardUnreachable && (synced || g.health.everCutOff.Load()):
 			return fmt.Errorf("store shard %d is %v, and may be up for others", shard, v)
@@ -75,7 +78,7 @@ func (g *gateway) ready() error {
 			return fmt.Errorf("store shard %d has yet to send its directory", shard)
 		}
 	}
-	if g.store.Available(0) && g.fleet.size() > 0 && !g.health.everLinked.Load() {
+	if g.store.Available(g.store.Home()) && g.fleet.size() > 0 && !g.health.everLinked.Load() {
 		return errors.New("this gateway has yet to reach a worker: check the firewall before the workers' --listen ports")
 	}
 	return g.health.progress.Check("the watch on workers and the store")
@@ -84,7 +87,9 @@ func (g *gateway) ready() error {
 // survey is the state of every link to a worker at one moment.
 type survey struct {
 	workerCounts
-	links map[uint64]linkState
+	// byShard counts the workers that serve each shard.
+	byShard [shardlist.MaxShards]workerCounts
+	links   map[uint64]linkState
 	// vouched says, for each shard, that a worker which can be heard has it.
 	vouched [shardlist.MaxShards]bool
 }
@@ -156,7 +161,7 @@ func (w *watch) run() {
 
 // calm reports that nothing is amiss, and that nothing but a worker's answer can become overdue within restEvery.
 func (w *watch) calm() bool {
-	for shard := range w.g.store.Count() {
+	for shard := range w.g.rooms.followed().All() {
 		if w.g.store.InDoubt(shard) {
 			return false
 		}
@@ -183,20 +188,18 @@ func (w *watch) inspect(now time.Time, listened time.Duration) {
 	s.workerCounts = workerCounts{}
 	clear(s.links)
 	clear(s.vouched[:])
+	clear(s.byShard[:])
 	w.workers = w.g.fleet.sweep(w.workers[:0], now, w.rollCall, w.census)
 	for _, worker := range w.workers {
 		state := worker.inspect(now, listened, worker.witnessed)
+		state.listedBy = worker.listedBy
 		w.sampler.consider(worker, state.silence)
 		s.links[worker.who.GetId()] = state
-		switch {
-		case state.dead:
-			s.dead++
-		case state.lost():
-			s.silent++
-		default:
-			s.heard++
-		}
+		s.add(state)
 		for shard := range w.g.store.Count() {
+			if state.serves(shard) {
+				s.byShard[shard].add(state)
+			}
 			s.vouched[shard] = s.vouched[shard] || state.vouches(shard) && state.silence.fresh()
 		}
 	}
@@ -238,12 +241,13 @@ func (w *watch) extendCensus(now time.Time) {
 
 func (w *watch) judge(now time.Time, judging bool) {
 	g, unavailable, judges := w.g, 0, w.judges[:w.g.store.Count()]
-	closeCall := w.closeCall(now)
+	closeCall, followed := w.closeCall(now), g.rooms.followed()
+	var cutOff shardlist.Positions
 	for shard := range judges {
 		j, state := &judges[shard], g.store.Health(shard)
 		e := evidence{
 			available: g.store.Available(shard), nodesHeard: state != shards.Unreachable,
-			synced: g.rooms.synced(shard), vouched: w.survey.vouched[shard], workerCounts: w.survey.workerCounts,
+			synced: g.rooms.synced(shard), vouched: w.survey.vouched[shard], workerCounts: w.survey.byShard[shard],
 			counting: now.Before(w.counted), closeCall: closeCall,
 		}
 		if judging && (e.synced || now.Sub(w.started) >= startPatience) || e.available {
@@ -255,6 +259,7 @@ func (w *watch) judge(now time.Time, judging bool) {
 			slog.Warn("a store shard is "+j.verdict.String(), "shard", shard, "workers_heard", e.heard, "workers_lost", e.lost())
 		}
 		if j.verdict == shardCutOff {
+			cutOff = cutOff.With(shard)
 			g.health.everCutOff.Store(true)
 		}
 		if j.verdict != shardAvailable {
@@ -265,7 +270,11 @@ func (w *watch) judge(now time.Time, judging bool) {
 		w.extendCensus(now)
 	}
 	shardsDownGauge.Set(float64(unavailable))
-	g.health.noWorker.Store(g.store.Available(0) && g.rooms.synced(0) && w.survey.heard == 0)
+	var noWorker shardlist.Positions
+	if home := g.store.Home(); g.store.Available(home) && g.rooms.synced(home) && w.survey.heard == 0 {
+		noWorker = g.store.Own()
+	}
+	g.health.noWorker.Store(uint64(noWorker))
 	g.health.judging.Store(judging)
-	g.health.isolated.Store(w.survey.allLost() && !slices.ContainsFunc(judges, func(j judge) bool { return j.verdict != shardCutOff }))
+	g.health.isolated.Store(w.survey.allLost() && cutOff&followed == followed)
 }

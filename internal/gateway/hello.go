@@ -183,6 +183,9 @@ func (c *client) enter(name string, hello session.Hello, recipient session.Clien
 			r.noteClaim(shard, listed)
 			sessions.Follow(now, listed)
 			r.noteTicket(hello)
+			if listed.GetOwner() != nil && !c.g.rooms.vouchedFor(name, shard) {
+				sessions.LocateIfDue(now)
+			}
 			c.session = sessions.Enter(now, recipient, hello)
 		}
 	})

@@ -18,6 +18,7 @@ var (
 	unprovenGauge    = gauge("connections_unproven", "Connections to the public port that belong to no participant, admin calls included.")
 	workersGauge     = gauge("workers", "Workers that the gateway keeps a link to.")
 	workersLostGauge = gauge("workers_lost", "Workers whose link is closed or silent.")
+	visitsGauge      = gauge("cells_visited", "Other cells whose directories the gateway follows, because it has people in their rooms.")
 	shardsDownGauge  = gauge("shards_unavailable", "Store shards without a leader in reach.")
 
 	hellos           = counters("hellos_total", "Well-formed joins and resumes.", "kind")

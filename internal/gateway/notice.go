@@ -44,7 +44,7 @@ func (n *notifier) sweep(now time.Time, s *survey) {
 				sessions.LocateIfDue(now) // The store may be holding the room back.
 			}
 			notice := n.assess(now, r, s)
-			if notice.Wait == (session.Wait{}) && n.g.health.noWorker.Load() {
+			if notice.Wait == (session.Wait{}) && n.g.noWorker(r.shard()) {
 				notice.Wait = session.Wait{Reason: signalpb.Waiting_REASON_OUTAGE, Message: session.NoWorker}
 			}
 			if notice != (session.Notice{}) {
@@ -68,17 +68,17 @@ func (n *notifier) cutOff() bool {
 
 // calm reports that no room can be in trouble, which spares a look at each.
 func (n *notifier) calm(now time.Time, s *survey) bool {
-	for shard := range n.g.store.Count() {
+	for shard := range n.g.rooms.followed().All() {
 		if !n.g.store.Prompt(shard) {
 			return false
 		}
 		for _, link := range s.links {
-			if link.lostFor > strandedAfter || link.lacks(shard) {
+			if link.lostFor > strandedAfter || link.listedBy.Has(shard) && link.lacks(shard) {
 				return false
 			}
 		}
 	}
-	return !n.g.rooms.anyQuarantined(now) && !n.g.health.noWorker.Load()
+	return !n.g.rooms.anyQuarantined(now) && n.g.health.noWorker.Load() == 0
 }
 
 // assess needs the room's lock.
@@ -96,9 +96,9 @@ func (n *notifier) assess(now time.Time, r *localRoom, s *survey) session.Notice
 	case !available && owner.vouches(r.shard()):
 		return session.Notice{}
 	case v == shardCutOff:
-		hearsNobody := s.allLost() && n.g.store.Health(r.shard()) == shards.Unreachable
+		hearsNobody := s.byShard[r.shard()].allLost() && n.g.store.Health(r.shard()) == shards.Unreachable
 		return session.Notice{Wait: outage(v.reason()), Advise: true, Evict: cutOffMessage, MayBeDown: !s.vouched[r.shard()] && !hearsNobody}
-	case v.unsure(), v == shardDown && s.lost() > 0:
+	case v.unsure(), v == shardDown && s.byShard[r.shard()].lost() > 0:
 		// The room may have moved to a worker that cannot be heard from here.
 		return session.Notice{Wait: outage(v.reason()), Advise: true}
 	case !available:

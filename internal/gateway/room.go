@@ -82,7 +82,7 @@ func (r *localRoom) Store() session.Store {
 	v, available := h.verdict(needed), r.g.store.Available(needed)
 	// Until the gateway finds the store down, it may be cut off together with the worker, and the client will move.
 	store := session.Store{Expected: available || h.judging.Load() && !v.refuses(), EraStart: r.g.rooms.eraStart[shard].Load()}
-	store.NoWorker = h.noWorker.Load()
+	store.NoWorker = r.g.noWorker(needed)
 	leader := r.g.store.LastHeartbeat(shard)
 	store.ID, store.History = leader.GetStore(), leader.GetHistory()
 	store.NothingSurvived = leader.GetFounded() && leader.GetEra() == r.g.rooms.firstEra[shard].Load()
@@ -106,7 +106,7 @@ func (r *localRoom) Locate(question *clusterpb.Locate) {
 		r.do(func(now time.Time, sessions *session.Room) {
 			r.awaited = shard
 			if reply != nil && sessions.Claim() == known { // No news has overtaken the answer.
-				r.found.Store(int32(shard))
+				r.findIn(shard)
 			}
 			r.noteClaim(shard, reply.GetClaim())
 			sessions.Located(now, reply)

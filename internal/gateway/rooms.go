@@ -24,9 +24,15 @@ type rooms struct {
 	// firstEra is the first of each shard that the gateway heard of.
 	firstEra [shardlist.MaxShards]atomic.Uint32
 
+	// visited is a shardlist.Positions. It changes only under mu.
+	visited atomic.Uint64
+
 	mu     sync.Mutex
 	shards [shardlist.MaxShards]*directory.Shard
-	local  map[string]*localRoom
+	// asked has the shards whose last Sync asked for the directory.
+	asked     shardlist.Positions
+	visitedAt [shardlist.MaxShards]time.Time
+	local     map[string]*localRoom
 	// settling has the names that two shards list.
 	settling map[string]bool
 	// quarantinesEnd is the latest time until which any room was said to be held back.
@@ -45,8 +51,7 @@ func newRooms(g *gateway) *rooms {
 func (rs *rooms) relist(replaced []int) {
 	rs.mu.Lock()
 	for _, shard := range replaced {
-		rs.g.fleet.update(shard, nil, rs.shards[shard].Workers())
-		rs.shards[shard] = directory.New()
+		rs.forgetDirectory(shard)
 		rs.eraStart[shard].Store(0)
 		rs.firstEra[shard].Store(0)
 	}
@@ -144,7 +149,18 @@ func (rs *rooms) noteEra(shard int, era uint32) {
 func (rs *rooms) sync(shard int) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	rs.g.store.Send(shard, rs.shards[shard].Sync())
+	rs.syncLocked(shard)
+}
+
+func (rs *rooms) syncLocked(shard int) {
+	if rs.follows(shard) {
+		rs.asked = rs.asked.With(shard)
+		rs.g.store.Send(shard, rs.shards[shard].Sync())
+		return
+	}
+	rs.asked = rs.asked.Without(shard)
+	rs.noteEra(shard, rs.g.store.LastHeartbeat(shard).GetEra())
+	rs.g.store.Send(shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Sync{Sync: &clusterpb.Sync{WithoutDirectory: true}}})
 }
 
 // update applies a shard's news, and moves the clients whose rooms have moved.
@@ -181,6 +197,9 @@ type move struct {
 func (rs *rooms) apply(shard int, m *clusterpb.Directory) (u directory.Update, moves []move) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
+	if !rs.asked.Has(shard) {
+		return u, nil
+	}
 	d := rs.shards[shard]
 	u = d.Apply(m)
 	directoryEntries.Add(float64(len(m.GetRooms())))

@@ -39,7 +39,14 @@ func (r *localRoom) needed() int {
 // noteClaim precedes the offer of a claim to the sessions, which follow it if it is news. It needs the room's lock.
 func (r *localRoom) noteClaim(shard int, claim *logpb.Claim) {
 	if claim.GetOwner() != nil && claim.GetEpoch() > r.sessions.Claim().GetEpoch() {
-		r.found.Store(int32(shard))
+		r.findIn(shard)
+	}
+}
+
+// findIn needs the room's lock.
+func (r *localRoom) findIn(shard int) {
+	if int(r.found.Swap(int32(shard))) != shard {
+		r.g.rooms.visit(shard)
 	}
 }
 

@@ -74,6 +74,17 @@ type evidence struct {
 // away, so that worker is not on the far side of a partition, as a silent one may be.
 type workerCounts struct{ heard, silent, dead int }
 
+func (c *workerCounts) add(link linkState) {
+	switch {
+	case link.dead:
+		c.dead++
+	case link.lost():
+		c.silent++
+	default:
+		c.heard++
+	}
+}
+
 func (c workerCounts) lost() int     { return c.silent + c.dead }
 func (c workerCounts) allLost() bool { return c.heard == 0 && c.lost() > 0 }
 

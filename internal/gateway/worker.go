@@ -17,6 +17,7 @@ import (
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -81,7 +82,11 @@ type linkState struct {
 	dialling   bool
 	silence    silence
 	shardHints []uint32
+	listedBy   shardlist.Positions
 }
+
+// serves reports whether the worker may have a shard's rooms. One that no shard lists may be anybody's.
+func (s linkState) serves(shard int) bool { return s.listedBy == 0 || s.listedBy.Has(shard) }
 
 func (s linkState) lost() bool { return s.lostFor > 0 }
 
@@ -332,11 +337,11 @@ func turnedAway(err error) bool {
 	return slices.ContainsFunc(answers, func(answer error) bool { return errors.Is(err, answer) })
 }
 
-// report tells each shard's leader what is wrong, or once that nothing is any more.
+// report tells each followed shard's leader what is wrong, or once that nothing is any more.
 func (w *worker) report(now time.Time, witnessed bool) {
 	report := w.reach.due(now, w.who.GetId(), w.lostLocked())
 	if report != nil && (!report.GetLinkLost() || witnessed || w.g.fleet.unasked.AllowN(now, 1)) {
-		for shard := range w.g.store.Count() {
+		for shard := range w.g.rooms.followed().All() {
 			w.g.store.Send(shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_ReachReport{ReachReport: report}})
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/shardlist"
 )
 
 // observersEach lets any two of a worker's observers speak for it while the third is down.
@@ -12,10 +14,23 @@ const observersEach = 3
 // Watches returns the observers of each worker that answers probes. They are the
 // workers that follow it in the order of ids, so one that comes or goes changes few
 // others'. Those in other zones go first, and then those on other hosts, since they
-// are the least likely to fail with it. Only the first shard chooses.
+// are the least likely to fail with it. They are of its own cell, since their
+// reports must reach the shards that it serves. Only its home shard chooses.
 func (w *Observer) Watches(now time.Time) map[uint64][]Target {
-	ring := slices.DeleteFunc(slices.Clone(w.watched), func(x *watched) bool { return x.Closed || !x.answers(now) || x.Hello.GetShard() != 0 })
-	watches := make(map[uint64][]Target, len(ring))
+	rings := map[shardlist.Cell][]*watched{}
+	for _, x := range w.watched {
+		if !x.Closed && x.answers(now) && x.Cell().Home(x.Shards()) == int(x.Hello.GetShard()) {
+			rings[x.Cell()] = append(rings[x.Cell()], x)
+		}
+	}
+	watches := make(map[uint64][]Target, len(w.watched))
+	for _, ring := range rings {
+		chooseObservers(ring, watches)
+	}
+	return watches
+}
+
+func chooseObservers(ring []*watched, watches map[uint64][]Target) {
 	farthest := 2 // In a fleet with one zone, a search for another would pass every worker for each.
 	for _, x := range ring {
 		farthest = min(farthest, Closeness(&x.Observation, &ring[0].Observation))
@@ -31,7 +46,6 @@ func (w *Observer) Watches(now time.Time) map[uint64][]Target {
 		chosen := slices.Concat(byCloseness[:]...)
 		watches[x.ID] = chosen[:min(len(chosen), observersEach)]
 	}
-	return watches
 }
 
 // Closeness is 2 for workers on the same host, 1 for those in the same zone, and otherwise 0.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/health"
+	"github.com/lanternwork/lantern/internal/shardlist"
 )
 
 const (
@@ -85,9 +86,11 @@ func (p *Placer) NoWorker() bool {
 // Crowded reports that even the smallest new room would be refused.
 func (p *Placer) Crowded() bool { return !p.hasSeats(&room{}) || p.tooLoadedForRooms() }
 
-func (p *Placer) tooLoadedForRooms() bool {
+func (p *Placer) tooLoadedForRooms() bool { return p.loadForRooms() >= maxLoad }
+
+func (p *Placer) loadForRooms() float64 {
 	used, unmeasured := p.used()
-	return (used.cost+min(p.yetToShow(), unmeasured))/p.reserve.usable().cost+p.margin() >= maxLoad
+	return (used.cost+min(p.yetToShow(), unmeasured))/p.reserve.usable().cost + p.margin()
 }
 
 // yetToShow is the cost that the newest rooms will add, if their people are like those of the older ones.
@@ -125,6 +128,9 @@ func (p *Placer) workersNeeded() int {
 	used, _ := p.used()
 	for _, w := range p.workers {
 		used.seats += max(float64(w.participants+w.elsewhere)-w.capacity.seats, 0) // Meetings grow past their workers' seats.
+		if p.loans.cell != shardlist.EveryCell {                                   // A cell grows for its own rooms, wherever they run.
+			used = used.minus(w.forOthers())
+		}
 	}
 	worker := r.serving.times(1 / float64(r.workers))
 	busy, lost := used.of(worker)/targetLoad, max(r.loss.of(worker), 1)

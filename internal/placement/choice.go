@@ -40,6 +40,11 @@ const (
 // cheapest returns the live worker with the lowest rank, or nil. An infinite rank rules a worker out.
 func (p *Placer) cheapest(rank func(*worker) float64) *worker { return cheapestOf(p.workers, rank) }
 
+// cheapestAmong is cheapest for some of the workers.
+func (p *Placer) cheapestAmong(chosen func(*worker) bool, rank func(*worker) float64) *worker {
+	return cheapestOf(slices.DeleteFunc(slices.Clone(p.workers), func(w *worker) bool { return !chosen(w) }), rank)
+}
+
 func cheapestOf(workers []*worker, rank func(*worker) float64) (best *worker) {
 	lowest := math.Inf(1)
 	for _, w := range workers {
@@ -136,7 +141,8 @@ func (p *Placer) admit(r *room) *worker {
 			return math.Inf(1)
 		}
 		rank := p.rank(w, r) + w.crowding(r)
-		if spread && (p.now.Sub(w.openedAt) < rushTime || !w.home() || rank >= hotFill) {
+		away := !w.home() && !w.borrowed() // A lender's cell must see the load that is counted on it.
+		if spread && (p.now.Sub(w.openedAt) < rushTime || away || rank >= hotFill) {
 			return rank + hotFill
 		}
 		return rank

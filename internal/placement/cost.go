@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/health"
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -159,11 +160,16 @@ func (p *Placer) observe(now time.Time, view []health.Observation) {
 	}
 	var measured, busy, capacity, unseen need
 	var homes float64
+	p.loans.lenders, p.loans.cell = p.loans.lenders[:0], shardlist.EveryCell
 	for _, o := range view {
-		w := p.worker(o.ID)
-		w.Observe(o)
-		p.applyCordon(w)
-		p.followHeartbeat(w)
+		if o.Cell() != shardlist.EveryCell {
+			p.loans.cell = shardlist.Cell(o.Hello.GetShard() + 1)
+		}
+		if _, counted := p.find(o.ID); !counted && o.OfOtherCell() { //mutant:lenders-apart
+			p.loans.lenders = append(p.loans.lenders, o)
+			continue
+		}
+		w := p.take(o)
 		if !w.Alive() {
 			continue
 		}
@@ -180,11 +186,20 @@ func (p *Placer) observe(now time.Time, view []health.Observation) {
 	p.usualCost = blend(measured, 1, max(idleLoad*capacity.cost, 1), busy.cost/max(busy.seats, 1))
 }
 
+// take brings a worker up to date with an observation, and adds it if it is new.
+func (p *Placer) take(o health.Observation) *worker {
+	w := p.worker(o.ID)
+	w.Observe(o)
+	p.applyCordon(w)
+	p.followHeartbeat(w)
+	return w
+}
+
 // followHeartbeat brings a worker's capacity up to date, and what it carries for other shards.
 func (p *Placer) followHeartbeat(w *worker) {
 	seats := max(w.Heartbeat.GetCapacity(), 1)
 	w.capacity = need{float64(seats), float64(cmp.Or(w.Heartbeat.GetHeavyCapacity(), seats))}
-	if w.shards() > 1 {
+	if w.Shards() > 1 {
 		w.largeElsewhere = max(int(w.Heartbeat.GetLargeRooms())-w.largeOwned, 0)
 		// After a takeover, the heartbeat may not count this shard's new rooms yet.
 		if people := max(int(w.Heartbeat.GetParticipants())-w.participants, 0); people > w.elsewhere || p.now.Sub(p.stormAt) >= recoveryTime {

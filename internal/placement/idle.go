@@ -11,6 +11,9 @@ import (
 // to nothing, so however full the fleet is, it returns nil only if no worker is in service.
 func (p *Placer) CreateIdle(name string) *logpb.Worker {
 	r := &room{name: name, Traits: roomlog.Traits{Ended: true}, claimed: p.now}
+	if p.NoWorker() && !p.borrow() {
+		return nil
+	}
 	owner := p.cheapest(func(w *worker) float64 {
 		if w.draining() {
 			return math.Inf(1)

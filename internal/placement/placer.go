@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -39,6 +40,7 @@ const (
 	WhyDrain       = "drain"
 	WhyQuarantine  = "quarantine"
 	WhyBalance     = "balance"
+	WhyReturn      = "return" // The room leaves a borrowed worker.
 	WhyUnreachable = health.WhyUnreachable
 	WhyImpaired    = health.WhyImpaired
 	WhyStutters    = health.WhyStutters
@@ -48,7 +50,7 @@ const (
 const whyMemory = "memory"
 
 // Whys lists them all.
-var Whys = []string{WhyCreated, WhyNoMeeting, WhyFailed, WhyReleased, WhyDrain, WhyQuarantine, WhyBalance, WhyUnreachable, WhyImpaired, WhyStutters}
+var Whys = []string{WhyCreated, WhyNoMeeting, WhyFailed, WhyReleased, WhyDrain, WhyQuarantine, WhyBalance, WhyReturn, WhyUnreachable, WhyImpaired, WhyStutters}
 
 // Successor names the worker that is likely to own a room next.
 type Successor struct {
@@ -99,6 +101,7 @@ type Placer struct {
 	absent []roomlog.Drain
 
 	reserve reserve
+	loans   loans
 	// pace bounds the planned moves of the whole shard, and rescues those of rooms that are out of reach.
 	pace, rescues pace
 	// standbyPace bounds the changes of standbys, and newStandbys has those that nobody has been told of.
@@ -168,6 +171,7 @@ func (p *Placer) Step(now time.Time, view []health.Observation, quorum int) Plan
 		p.heed(v)
 	}
 	p.keepReserve()
+	p.keepLoans()
 	p.rehome()
 	p.limitJoins()
 	p.prepare()
@@ -191,6 +195,9 @@ func (p *Placer) Create(name string, expected uint32) *logpb.Worker {
 	r := &room{name: name, Traits: roomlog.Traits{Expected: expected}, opening: newRoomSize, claimed: p.now}
 	p.appraise(r)
 	owner := p.admit(r)
+	for owner == nil && p.borrow() {
+		owner = p.admit(r)
+	}
 	if owner == nil {
 		return nil
 	}
@@ -268,6 +275,7 @@ func (p *Placer) Status() (status []*clusterpb.WorkerStatus) {
 			Failed:       w.Failed(),
 			Draining:     w.drainsHere(),
 			Unheard:      !w.Heard(),
+			Borrowed:     w.borrowed(),
 			Waiting:      p.whyWaiting(w),
 			Rooms:        uint32(len(w.rooms)),
 			Participants: uint32(w.participants),
@@ -289,7 +297,9 @@ func (p *Placer) Status() (status []*clusterpb.WorkerStatus) {
 
 // Census counts what an operator would alert on.
 type Census struct {
-	Serving, Draining, Failed int
+	// Cell is the shard's, or 0 if no worker has one. Its borrowed workers count only as Borrowed.
+	Cell                                shardlist.Cell
+	Serving, Draining, Failed, Borrowed int
 	// Sidelined counts the serving workers that are kept empty for being sick.
 	Sidelined int
 	// Needed is how many workers would carry the present calls, with the reserve and some room to grow.
@@ -303,10 +313,12 @@ type Census struct {
 
 // Census returns the current counts.
 func (p *Placer) Census() Census {
-	c := Census{Unassigned: len(p.unassigned), Quarantined: len(p.quarantine), Guarded: p.Health.Guarded(), Load: p.fleetLoad(), Needed: p.workersNeeded()}
+	c := Census{Cell: p.loans.cell, Unassigned: len(p.unassigned), Quarantined: len(p.quarantine), Guarded: p.Health.Guarded(), Load: p.fleetLoad(), Needed: p.workersNeeded()}
 	for _, w := range p.workers {
 		switch {
 		case w.Identity == nil: // A standby that this leader has not heard from.
+		case w.borrowed():
+			c.Borrowed++
 		case w.Failed():
 			c.Failed++
 		case w.draining():
@@ -351,7 +363,8 @@ func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) 
 func (p *Placer) tidy() {
 	p.clearQuarantines()
 	p.workers = slices.DeleteFunc(p.workers, func(w *worker) bool {
-		forgotten := !w.Observed() && len(w.rooms) == 0
+		returned := w.returned(p.now) && len(w.rooms) == 0
+		forgotten := !w.Observed() && len(w.rooms) == 0 || returned
 		listed := len(w.rooms) > 0 || w.Alive() && !forgotten
 		if listed && !w.listed {
 			p.plan.Listed = append(p.plan.Listed, w.Identity)
@@ -359,11 +372,12 @@ func (p *Placer) tidy() {
 			p.plan.Unlisted = append(p.plan.Unlisted, w.ID)
 		}
 		w.listed = listed
-		gone := forgotten && p.Health.Age() > health.ForgetAfter
+		gone := forgotten && p.Health.Age() > health.ForgetAfter || returned
 		if gone && w.drained && !w.Heartbeat.GetStopping() {
 			p.rememberDrain(w.drain())
 		}
 		if gone {
+			w.Closed = true // Rooms may still name it as their last owner.
 			p.Health.Remove(w.Worker)
 		}
 		return gone

@@ -44,6 +44,9 @@ func (p *Placer) drain() {
 		case w.draining() && halted:
 			w.waiting = waitsForReach
 			p.beginTrial(w)
+		case w.returning && !w.leavesService():
+			why = WhyReturn
+			p.evacuate(w, why, func(*room) bool { return true })
 		case w.draining():
 			p.lastDrain, why = p.now, WhyDrain
 			p.heedDeadline(w)

@@ -111,7 +111,7 @@ func (p *Placer) keepReserve() {
 	}
 	if serving != r.serving {
 		r.serving = serving
-		p.planLoss()
+		r.planLoss(p.workers, (*worker).serving)
 	}
 	if drained && !lost {
 		r.recent[len(r.recent)-1].until = p.now.Add(restartTime)
@@ -121,14 +121,13 @@ func (p *Placer) keepReserve() {
 
 // planLoss finds the largest zone. A fleet in one zone can only plan for the loss of a host,
 // one host for a worker, and a lone worker for nothing.
-func (p *Placer) planLoss() {
-	r := &p.reserve
+func (r *reserve) planLoss(workers []*worker, counts func(*worker) bool) {
 	zone := func(o *health.Observation) string { return cmp.Or(o.Hello.GetZone(), o.Host()) }
 	for i, label := range []func(*health.Observation) string{zone, (*health.Observation).Host, (*health.Observation).Process} {
 		shares := map[string]need{}
 		r.loss, r.ofZone = need{}, false
-		for _, w := range p.workers {
-			if w.serving() {
+		for _, w := range workers {
+			if counts(w) {
 				share := shares[label(&w.Observation)].plus(w.capacity)
 				shares[label(&w.Observation)] = share
 				r.loss, r.ofZone = need{max(r.loss.seats, share.seats), max(r.loss.cost, share.cost)}, i == 0 && w.Hello.GetZone() != ""

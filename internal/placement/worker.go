@@ -1,12 +1,12 @@
 package placement
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/health"
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/spell"
 )
 
@@ -17,6 +17,7 @@ type worker struct {
 	served bool
 	// drained is an operator's word on this process, and cordoned on its name.
 	drained, cordoned bool
+	loan
 	deadline
 	pile
 	// prepared means that its rooms have been preloaded for its present silence.
@@ -72,18 +73,34 @@ func (w *worker) serving() bool { return w.Alive() && !w.draining() }
 // shortOfMemory makes a worker a poor choice, but a better one than any that is avoided. It keeps its rooms, which would take the shortage along.
 func (w *worker) shortOfMemory() bool { return w.Heartbeat.GetShortOfMemory() }
 
-// draining includes a drain that only other shards remember.
-func (w *worker) draining() bool {
+// draining reports whether the worker is to have none of this shard's rooms.
+func (w *worker) draining() bool { return w.returning || w.leavesService() }
+
+// leavesService includes a drain that only other shards remember.
+func (w *worker) leavesService() bool {
 	return w.drainsHere() || slices.ContainsFunc(w.Heartbeat.GetDrainedIn(), func(shard uint32) bool { return shard != w.Hello.GetShard() })
 }
 
 func (w *worker) drainsHere() bool { return w.drained || w.cordoned || w.Heartbeat.GetStopping() }
 
-// shards is how many shards place rooms on the worker, each unaware of the others' plans.
-func (w *worker) shards() int { return int(cmp.Or(w.Heartbeat.GetShards(), w.Hello.GetShards(), 1)) }
+// shards is how many shards usually place rooms on the worker, each unaware of the others' plans.
+func (w *worker) shards() int {
+	switch {
+	case w.Cell() == shardlist.EveryCell:
+		return w.Shards()
+	case w.borrowed():
+		return 2
+	}
+	return 1
+}
 
 // home reports whether this shard has the first call on a worker. Each worker has one home shard.
-func (w *worker) home() bool { return w.ID%uint64(w.shards()) == uint64(w.Hello.GetShard()) }
+func (w *worker) home() bool {
+	if w.Cell() == shardlist.EveryCell {
+		return w.ID%uint64(w.Shards()) == uint64(w.Hello.GetShard())
+	}
+	return !w.borrowed()
+}
 
 func (w *worker) largeRooms() int { return w.large + w.largeElsewhere }
 

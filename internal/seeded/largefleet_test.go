@@ -35,6 +35,7 @@ func BenchmarkAWholeFleet(b *testing.B) {
 
 func playLargeFleet(t testing.TB, workers int) {
 	f := NewLargeFleet(38, workers)
+	s := f.Shards[0]
 	play := func(name string, story func()) {
 		f.Reset()
 		story()
@@ -42,35 +43,35 @@ func playLargeFleet(t testing.TB, workers int) {
 			t.Fatal(f.Err())
 		}
 		var kinds strings.Builder
-		for _, kind := range slices.Sorted(maps.Keys(f.Messages)) {
-			fmt.Fprintf(&kinds, "; %d %s (%d KiB)", f.Messages[kind], kind, f.Bytes[kind]>>10)
+		for _, kind := range slices.Sorted(maps.Keys(s.Messages)) {
+			fmt.Fprintf(&kinds, "; %d %s (%d KiB)", s.Messages[kind], kind, s.Bytes[kind]>>10)
 		}
-		t.Logf("%d workers, %s: %d claims, busy for %v and %v at most%s", workers, name, f.Claims, f.Busy.Round(ms), f.Longest.Round(ms), &kinds)
+		t.Logf("%d workers, %s: %d claims, busy for %v and %v at most%s", workers, name, s.Claims, s.Busy.Round(ms), s.Longest.Round(ms), &kinds)
 	}
 	check := func(name string, story func()) {
 		play(name, story)
-		for kind, count := range f.Messages {
+		for kind, count := range s.Messages {
 			most, mostBytes := workers*cmp.Or(mostEach[kind], roomsEach), workers*roomsEach*200
 			if kind == "directory" { // Every gateway is told of every claim, so this alone is a product. See docs/scale.md.
-				mostBytes = len(f.gateways) * (35*f.Claims + 10*workers)
+				mostBytes = len(f.gateways) * (35*s.Claims + 10*workers)
 			}
-			if count > most || f.Bytes[kind] > mostBytes {
-				t.Errorf("%s takes %d messages of the kind %s, with %d bytes", name, count, kind, f.Bytes[kind])
+			if count > most || s.Bytes[kind] > mostBytes {
+				t.Errorf("%s takes %d messages of the kind %s, with %d bytes", name, count, kind, s.Bytes[kind])
 			}
 		}
 	}
 	play("opening", f.Open)
 	check("calm", func() { f.Run(3 * time.Second) })
 	check("a new leader", func() {
-		f.ChangeLeader()
+		s.ChangeLeader()
 		f.Run(3 * time.Second)
-		f.Require(f.Claims+f.Failed+f.Orphans() == 0, "P6", "a new leader made %d claims and %d verdicts", f.Claims, f.Failed)
+		f.Require(s.Claims+s.Failed+f.Orphans() == 0, "P6", "a new leader made %d claims and %d verdicts", s.Claims, s.Failed)
 	})
 	check("a lost zone", func() {
 		f.LoseZone()
 		f.Run(600 * ms)
 		f.Require(f.Orphans() == 0, "P6", "%d rooms have no owner 600 ms after the loss of a zone", f.Orphans())
 		f.Run(2400 * ms)
-		f.Require(f.Failed == (workers+2)/3, "P6", "the loss of a third of %d workers brought %d verdicts", workers, f.Failed)
+		f.Require(s.Failed == (workers+2)/3, "P6", "the loss of a third of %d workers brought %d verdicts", workers, s.Failed)
 	})
 }

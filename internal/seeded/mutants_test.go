@@ -36,6 +36,13 @@ var mutants = []mutant{
 	{"a name takes its epochs along", TestRandomSchedulesOfAddedShards, "P3", edits{mutate.Skip("cleared-floor")}},
 	{"a shard whose list is behind makes no room", TestAShardThatGoesBackToAnEarlierListMakesNoRoom, "P1", edits{mutate.False("list-behind")}},
 
+	// Cells.
+	{"lenders count for nothing", TestAJamStaysInItsCell, "P6", edits{mutate.False("lenders-apart")}},
+	{"visitors have no say on links", TestAJamStaysInItsCell, "P6", edits{mutate.True("visitors-have-no-say")}},
+	{"visitors stand in for lost gateways", TestVisitorsConfirmTheLossOfAWholeCell, "P6", edits{mutate.False("visitors-stand-in")}},
+	{"a cell borrows what it has lost", TestACellThatLosesAllItsWorkersSpreadsItsRoomsOverTwoOthers, "P6", edits{mutate.False("borrow-when-short")}},
+	{"borrowed workers are returned", TestBorrowedWorkersAreReturnedByTheNextLeader, "cells", edits{mutate.False("return-loans")}},
+
 	// The log.
 	{"the store refuses an old epoch", TestAZombieThatNobodyCanTellCommitsNothing, "P1|P2", edits{mutate.True("held-epoch"), mutate.True("held-owner")}},
 	{"a repeated append is skipped", TestLeadersFallWithCommitsInFlight, "P1", edits{mutate.Zero("known-entries")}},

@@ -313,6 +313,8 @@ func (c *simShards) History(int) uint64               { return c.history }
 func (c *simShards) Time(int) time.Duration           { return c.clock.At(c.store.w.Now) }
 func (*simShards) Count() int                         { return 1 }
 func (c *simShards) Version(int) uint32               { return max(c.clusterVersion, version.Previous) }
+func (c *simShards) Home() int                        { return 0 }
+func (c *simShards) Linked(int) bool                  { return true }
 func (c *simShards) Chain(string) []int               { return []int{0} }
 func (c *simShards) Send(_ int, m *clusterpb.ToStore) { c.leader.Send(m) }
 func (c *simShards) Available(int) bool {

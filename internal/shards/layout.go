@@ -57,6 +57,7 @@ func (l *layout) hear(from *shard, list *logpb.ShardList) {
 		if was || l.list().GetPending() > 0 {
 			l.set.adopt(list)
 		}
+		l.set.linkFor(list)
 		l.set.list.Store(list)
 		actor.Signal(l.set.adopted)
 	case is, behind:
@@ -121,7 +122,7 @@ func (l *layout) accept(sh *shard, leader *link.Conn, beat *clusterpb.LeaderHear
 		return false
 	}
 	all := l.set.all()[:l.set.Count()]
-	everywhere := !slices.ContainsFunc(all, func(other *shard) bool { return l.accepted[other] == nil })
+	everywhere := !slices.ContainsFunc(all, func(other *shard) bool { return l.set.Linked(other.index) && l.accepted[other] == nil })
 	if everywhere {
 		l.agreed.Store(true)
 	}

@@ -1,5 +1,5 @@
 // Package shards is the client side of the store's protocol. It keeps a link
-// to every node of every shard and follows each shard's leader, so that a
+// to every node of each shard that the process serves, and follows each shard's leader, so that a
 // change of leader costs no dial and no handshake.
 package shards
 
@@ -59,6 +59,8 @@ type Set struct {
 	adopted chan struct{}
 	// list is the newest that the process has taken for its own, or nil. Only layout changes it, and after shards.
 	list atomic.Pointer[logpb.ShardList]
+	// linked is a shardlist.Positions. It changes before list does.
+	linked atomic.Uint64
 	// given has the shards of the settings.
 	given []*shard
 	// absent stands for any position that the list no longer has. It is never linked.
@@ -78,6 +80,7 @@ func Dial(ctx context.Context, cfg Config) *Set {
 	}
 	s.given = given
 	s.shards.Store(&given)
+	s.linkFor(nil)
 	go s.connect(ctx, given)
 	return s
 }

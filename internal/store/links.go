@@ -104,6 +104,8 @@ func (l *links) admit(role credentials.Role, hello *clusterpb.Hello) error {
 		return fmt.Errorf("this hello does not go with %s credentials", role)
 	case worker != nil && worker.GetId() == 0:
 		return errors.New("a worker needs an id")
+	case hello.GetCell() > shardlist.MaxShards:
+		return fmt.Errorf("there is no cell %d", hello.GetCell())
 	}
 	if err := l.nodeState.checkStore(hello); err != nil {
 		return err

@@ -14,7 +14,7 @@ import (
 var ping = &clusterpb.FromStore{Kind: &clusterpb.FromStore_Ping{Ping: &clusterpb.Ping{}}}
 
 // probe asks workers over UDP whether they are running, and suspects on their links too,
-// until ctx ends. The first shard's leader also tells workers whom to be watched by.
+// until ctx ends. The leader also tells its cell's workers whom to be watched by.
 func (n *node) probe(ctx context.Context, prober *liveness.Prober) {
 	var nextWatches time.Time
 	for rest := time.NewTimer(0); ; {

@@ -2,12 +2,15 @@ package store
 
 import (
 	"log/slog"
+	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/store/lead"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -18,10 +21,10 @@ var (
 	guarded     = gauge("guarded", "1 while a mass silence or an outage makes verdicts wait for the gateways.")
 	sidelined   = gauge("workers_sidelined", "Serving workers that are kept empty because they are sick.")
 	fleetLoad   = gauge("fleet_load", "The serving workers' load after the loss that is planned for. Rooms are refused from 0.7, and joins from 0.8, unless workers have just left.")
-	needed      = gauge("workers_needed", "How many workers the present calls need, with the reserve. It is the signal for an autoscaler.")
 	suspicions  = counter("suspicions_total", "Times that a worker's observers lost its heartbeats. Most end with an answer to a probe.")
 
 	workers  = metrics.NewGaugeVec(prometheus.GaugeOpts{Name: "workers", Help: "Workers that the leader knows."}, []string{"state"})
+	needed   = metrics.NewGaugeVec(prometheus.GaugeOpts{Name: "workers_needed", Help: "How many workers the present calls need, with the reserve: those of a cell, if there are cells. It is the signal for an autoscaler."}, []string{"cell"})
 	verdicts = metrics.NewCounterVec(prometheus.CounterOpts{Name: "verdicts_total", Help: "Workers found failed or recovered."}, []string{"finding"})
 	claims   = metrics.NewCounterVec(prometheus.CounterOpts{Name: "claims_total", Help: "Rooms given to an owner."}, []string{"why"})
 
@@ -31,6 +34,7 @@ var (
 
 // Prometheus sees no increase in a series that begins with its first event.
 func init() {
+	needed.WithLabelValues("")
 	for _, finding := range []health.Finding{health.Closed, health.Silent, health.CutOff, health.Unreachable, health.Recovered} {
 		verdicts.WithLabelValues(string(finding))
 	}
@@ -93,14 +97,29 @@ func evidence(v health.Verdict) string {
 	return "store_links"
 }
 
+// neededIn is the label of the one series that needed has.
+var neededIn atomic.Value
+
+func recordNeed(c placement.Census) {
+	var cell string
+	if c.Cell != shardlist.EveryCell {
+		cell = strconv.Itoa(int(c.Cell))
+	}
+	if before, _ := neededIn.Swap(cell).(string); before != cell {
+		needed.DeleteLabelValues(before)
+	}
+	needed.WithLabelValues(cell).Set(float64(c.Needed))
+}
+
 func recordCensus(c placement.Census) {
 	workers.WithLabelValues("serving").Set(float64(c.Serving))
 	workers.WithLabelValues("draining").Set(float64(c.Draining))
 	workers.WithLabelValues("failed").Set(float64(c.Failed))
+	workers.WithLabelValues("borrowed").Set(float64(c.Borrowed))
 	unassigned.Set(float64(c.Unassigned))
 	quarantined.Set(float64(c.Quarantined))
 	sidelined.Set(float64(c.Sidelined))
-	needed.Set(float64(c.Needed))
+	recordNeed(c)
 	fleetLoad.Set(c.Load)
 	if c.Guarded {
 		guarded.Set(1)

@@ -125,8 +125,8 @@ func (h *heart) fromStore(shard int, m *clusterpb.FromStore) {
 		actor.Signal(h.pinged)
 	case m.GetWatch() == nil && m.GetFull() == nil:
 		h.worker.FromStore(shard, m)
-	// Every shard sees the same fleet, and one opinion is steadier than several.
-	case m.GetWatch() != nil && shard == 0:
+	// One opinion is steadier than several.
+	case m.GetWatch() != nil && shard == h.worker.Store.Home():
 		h.agent.Watch(m.GetWatch())
 	case m.GetFull() != nil && h.firstAvailable(shard):
 		h.worker.LimitJoins(m.GetFull())
@@ -144,10 +144,15 @@ func (w *Worker) LimitJoins(full *clusterpb.Full) {
 	w.joins.throttle(0, 0) // Those who wait are due their refusal.
 }
 
-// firstAvailable reports that no shard before this one is available.
+// firstAvailable reports that no shard is available from the worker's home up to this one.
 func (h *heart) firstAvailable(shard int) bool {
-	for earlier := range shard {
-		if h.worker.Store.Available(earlier) {
+	store := h.worker.Store
+	for step := range store.Count() {
+		earlier := (store.Home() + step) % store.Count()
+		if earlier == shard {
+			break
+		}
+		if store.Available(earlier) {
 			return false
 		}
 	}
@@ -184,7 +189,7 @@ func (h *heart) ready(stores *shards.Set) error {
 	if err := stores.Refusal(); err != nil {
 		return err
 	}
-	for shard := range stores.Count() {
+	for shard := range stores.Own().All() {
 		if !stores.Available(shard) {
 			return fmt.Errorf("store shard %d is unavailable: %v", shard, stores.Health(shard))
 		}
@@ -192,5 +197,5 @@ func (h *heart) ready(stores *shards.Set) error {
 			return fmt.Errorf("store shard %d has yet to say whether this worker may have rooms", shard)
 		}
 	}
-	return cmp.Or(h.progress.Check("a forwarding loop"), h.worker.Census.Reachable(), h.worker.Shards.Check(h.worker.keepalives.linked.Load()))
+	return cmp.Or(h.progress.Check("a forwarding loop"), h.worker.Census.Reachable(), h.worker.Shards.Check(stores.Home(), h.worker.keepalives.linked.Load()))
 }

@@ -15,6 +15,8 @@ type shardsUp struct {
 }
 
 func (s shardsUp) Available(shard int) bool { return s.up[shard] }
+func (s shardsUp) Count() int               { return len(s.up) }
+func (shardsUp) Home() int                  { return 0 }
 
 func TestTheFirstShardThatIsUpSaysWhenAWorkerIsFull(t *testing.T) {
 	full := &clusterpb.FromStore{Kind: &clusterpb.FromStore_Full{Full: &clusterpb.Full{ValidMs: 500}}}

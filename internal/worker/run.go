@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwork/lantern/internal/memory"
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/relay/announce"
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/internal/storeid"
 	"github.com/lanternwork/lantern/internal/usage"
@@ -36,6 +37,7 @@ type Config struct {
 	Shards [][]string
 	// StoreIDs is shards.Config.IDs.
 	StoreIDs []storeid.ID
+	Cell     shardlist.Cell
 	// Listen is for gateways and other workers, which dial Advertise if it is set.
 	Listen, Advertise string
 	// Loop i binds Media's port plus i, or a free one if that is 0. Clients are
@@ -126,7 +128,7 @@ func Run(ctx context.Context, cfg Config) error {
 	w.mu.Lock()
 	stores = shards.Dial(serving, shards.Config{
 		Shards: cfg.Shards, IDs: cfg.StoreIDs, TLS: cfg.Credentials.ClientTLS(credentials.Store),
-		Hello:    &clusterpb.Hello{Worker: self, Build: cfg.Build, Host: cfg.Host, Zone: cfg.Zone, MediaAddresses: w.Plane.Addresses()},
+		Hello:    &clusterpb.Hello{Worker: self, Build: cfg.Build, Host: cfg.Host, Zone: cfg.Zone, Cell: uint32(cfg.Cell), MediaAddresses: w.Plane.Addresses()},
 		OnLeader: w.Sync, OnMessage: heart.fromStore, OnList: w.relist,
 	})
 	w.Store = stores

@@ -123,10 +123,10 @@ func (w *Worker) Sync(shard int) {
 	}
 }
 
-// answerable returns the shard to tell of an owner. If its own has been taken out of the list, the first one revokes it.
+// answerable returns the shard to tell of an owner. If its own has been taken out of the list, the worker's home shard revokes it.
 func (w *Worker) answerable(o *owner.Owner) int {
 	if o.Shard() >= w.Store.Count() {
-		return 0
+		return w.Store.Home()
 	}
 	return o.Shard()
 }
@@ -141,7 +141,7 @@ func (w *Worker) relist(replaced []int) {
 	}
 	w.mu.Unlock()
 	if orphans {
-		w.Sync(0)
+		w.Sync(w.Store.Home())
 	}
 }
 

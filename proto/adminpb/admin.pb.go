@@ -940,8 +940,10 @@ type Worker struct {
 	Avoided string `protobuf:"bytes,13,opt,name=avoided,proto3" json:"avoided,omitempty"`
 	// For how much longer, unless it offends again. It is 0 if that depends on something else.
 	AvoidedSeconds uint32 `protobuf:"varint,14,opt,name=avoided_seconds,json=avoidedSeconds,proto3" json:"avoided_seconds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Its --cell, or 0 if it serves every shard.
+	Cell          uint32 `protobuf:"varint,15,opt,name=cell,proto3" json:"cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Worker) Reset() {
@@ -1072,6 +1074,13 @@ func (x *Worker) GetAvoidedSeconds() uint32 {
 	return 0
 }
 
+func (x *Worker) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
 type Status struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The gateway that answered.
@@ -1083,8 +1092,10 @@ type Status struct {
 	// By state.
 	Workers map[string]uint32 `protobuf:"bytes,5,rep,name=workers,proto3" json:"workers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// That of the gateway.
-	Build         string   `protobuf:"bytes,6,opt,name=build,proto3" json:"build,omitempty"`
-	Upgrade       *Upgrade `protobuf:"bytes,20,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
+	Build   string   `protobuf:"bytes,6,opt,name=build,proto3" json:"build,omitempty"`
+	Upgrade *Upgrade `protobuf:"bytes,20,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
+	// Some worker has a cell.
+	Cells         bool `protobuf:"varint,21,opt,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1168,6 +1179,13 @@ func (x *Status) GetUpgrade() *Upgrade {
 	return nil
 }
 
+func (x *Status) GetCells() bool {
+	if x != nil {
+		return x.Cells
+	}
+	return false
+}
+
 // Upgrade says how far the available shards have come toward the gateway's build.
 type Upgrade struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1248,8 +1266,15 @@ type Shard struct {
 	Sealed bool `protobuf:"varint,21,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	// By this shard's list, how many shards are being added and have no names yet. They are not among the shards.
 	PendingShards uint32 `protobuf:"varint,22,opt,name=pending_shards,json=pendingShards,proto3" json:"pending_shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rooms         uint32 `protobuf:"varint,23,opt,name=rooms,proto3" json:"rooms,omitempty"`
+	Participants  uint32 `protobuf:"varint,24,opt,name=participants,proto3" json:"participants,omitempty"`
+	// Those of its cell, and those that serve every shard. The first shard is cell 1.
+	ReadyWorkers uint32 `protobuf:"varint,25,opt,name=ready_workers,json=readyWorkers,proto3" json:"ready_workers,omitempty"`
+	// The workers of other cells that it counts on, and how many of its rooms they have.
+	BorrowedWorkers uint32 `protobuf:"varint,26,opt,name=borrowed_workers,json=borrowedWorkers,proto3" json:"borrowed_workers,omitempty"`
+	RoomsAway       uint32 `protobuf:"varint,27,opt,name=rooms_away,json=roomsAway,proto3" json:"rooms_away,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
@@ -1345,6 +1370,87 @@ func (x *Shard) GetPendingShards() uint32 {
 	return 0
 }
 
+func (x *Shard) GetRooms() uint32 {
+	if x != nil {
+		return x.Rooms
+	}
+	return 0
+}
+
+func (x *Shard) GetParticipants() uint32 {
+	if x != nil {
+		return x.Participants
+	}
+	return 0
+}
+
+func (x *Shard) GetReadyWorkers() uint32 {
+	if x != nil {
+		return x.ReadyWorkers
+	}
+	return 0
+}
+
+func (x *Shard) GetBorrowedWorkers() uint32 {
+	if x != nil {
+		return x.BorrowedWorkers
+	}
+	return 0
+}
+
+func (x *Shard) GetRoomsAway() uint32 {
+	if x != nil {
+		return x.RoomsAway
+	}
+	return 0
+}
+
+// RoomCell is a hint: any gateway serves any room, and those of its cell do so at the least cost.
+type RoomCell struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1. The room need not exist.
+	Cell          uint32 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoomCell) Reset() {
+	*x = RoomCell{}
+	mi := &file_adminpb_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoomCell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoomCell) ProtoMessage() {}
+
+func (x *RoomCell) ProtoReflect() protoreflect.Message {
+	mi := &file_adminpb_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoomCell.ProtoReflect.Descriptor instead.
+func (*RoomCell) Descriptor() ([]byte, []int) {
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RoomCell) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
 type Node struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1356,7 +1462,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_adminpb_admin_proto_msgTypes[15]
+	mi := &file_adminpb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1474,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[15]
+	mi := &file_adminpb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1487,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{15}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Node) GetName() string {
@@ -1417,7 +1523,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_adminpb_admin_proto_msgTypes[16]
+	mi := &file_adminpb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1535,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[16]
+	mi := &file_adminpb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1548,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{16}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Error) GetCode() string {
@@ -1480,7 +1586,7 @@ type Webhook struct {
 
 func (x *Webhook) Reset() {
 	*x = Webhook{}
-	mi := &file_adminpb_admin_proto_msgTypes[17]
+	mi := &file_adminpb_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1598,7 @@ func (x *Webhook) String() string {
 func (*Webhook) ProtoMessage() {}
 
 func (x *Webhook) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[17]
+	mi := &file_adminpb_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1611,7 @@ func (x *Webhook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhook.ProtoReflect.Descriptor instead.
 func (*Webhook) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{17}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Webhook) GetRoom() string {
@@ -1557,7 +1663,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_adminpb_admin_proto_msgTypes[18]
+	mi := &file_adminpb_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1675,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[18]
+	mi := &file_adminpb_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1688,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{18}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Notice) GetId() string {
@@ -1668,7 +1774,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_adminpb_admin_proto_msgTypes[19]
+	mi := &file_adminpb_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1786,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[19]
+	mi := &file_adminpb_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1799,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{19}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Piece) GetNumber() uint32 {
@@ -1723,7 +1829,7 @@ type Stays struct {
 
 func (x *Stays) Reset() {
 	*x = Stays{}
-	mi := &file_adminpb_admin_proto_msgTypes[20]
+	mi := &file_adminpb_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1841,7 @@ func (x *Stays) String() string {
 func (*Stays) ProtoMessage() {}
 
 func (x *Stays) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[20]
+	mi := &file_adminpb_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1854,7 @@ func (x *Stays) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stays.ProtoReflect.Descriptor instead.
 func (*Stays) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{20}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Stays) GetSummaries() []*signalpb.Summary {
@@ -1848,7 +1954,7 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\apayloadB\x05\n" +
 	"\x03_to\":\n" +
 	"\aWorkers\x12/\n" +
-	"\aworkers\x18\x01 \x03(\v2\x15.lantern.admin.WorkerR\aworkers\"\xe1\x02\n" +
+	"\aworkers\x18\x01 \x03(\v2\x15.lantern.admin.WorkerR\aworkers\"\xf5\x02\n" +
 	"\x06Worker\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
@@ -1864,7 +1970,8 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\x05build\x18\v \x01(\tR\x05build\x12\x18\n" +
 	"\awaiting\x18\f \x01(\tR\awaiting\x12\x18\n" +
 	"\aavoided\x18\r \x01(\tR\aavoided\x12'\n" +
-	"\x0favoided_seconds\x18\x0e \x01(\rR\x0eavoidedSeconds\"\xcc\x02\n" +
+	"\x0favoided_seconds\x18\x0e \x01(\rR\x0eavoidedSeconds\x12\x12\n" +
+	"\x04cell\x18\x0f \x01(\rR\x04cell\"\xe2\x02\n" +
 	"\x06Status\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12,\n" +
 	"\x06shards\x18\x02 \x03(\v2\x14.lantern.admin.ShardR\x06shards\x12\x14\n" +
@@ -1872,14 +1979,15 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\fparticipants\x18\x04 \x01(\rR\fparticipants\x12<\n" +
 	"\aworkers\x18\x05 \x03(\v2\".lantern.admin.Status.WorkersEntryR\aworkers\x12\x14\n" +
 	"\x05build\x18\x06 \x01(\tR\x05build\x120\n" +
-	"\aupgrade\x18\x14 \x01(\v2\x16.lantern.admin.UpgradeR\aupgrade\x1a:\n" +
+	"\aupgrade\x18\x14 \x01(\v2\x16.lantern.admin.UpgradeR\aupgrade\x12\x14\n" +
+	"\x05cells\x18\x15 \x01(\bR\x05cells\x1a:\n" +
 	"\fWorkersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"Q\n" +
 	"\aUpgrade\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\rR\x06target\x12\x14\n" +
-	"\x05older\x18\x03 \x03(\tR\x05older\"\x80\x02\n" +
+	"\x05older\x18\x03 \x03(\tR\x05older\"\xa9\x03\n" +
 	"\x05Shard\x12\x1c\n" +
 	"\tavailable\x18\x01 \x01(\bR\tavailable\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -1890,7 +1998,15 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	" \x01(\tR\x02id\x12!\n" +
 	"\flist_version\x18\x14 \x01(\x04R\vlistVersion\x12\x16\n" +
 	"\x06sealed\x18\x15 \x01(\bR\x06sealed\x12%\n" +
-	"\x0epending_shards\x18\x16 \x01(\rR\rpendingShards\"P\n" +
+	"\x0epending_shards\x18\x16 \x01(\rR\rpendingShards\x12\x14\n" +
+	"\x05rooms\x18\x17 \x01(\rR\x05rooms\x12\"\n" +
+	"\fparticipants\x18\x18 \x01(\rR\fparticipants\x12#\n" +
+	"\rready_workers\x18\x19 \x01(\rR\freadyWorkers\x12)\n" +
+	"\x10borrowed_workers\x18\x1a \x01(\rR\x0fborrowedWorkers\x12\x1d\n" +
+	"\n" +
+	"rooms_away\x18\x1b \x01(\rR\troomsAway\"\x1e\n" +
+	"\bRoomCell\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\"P\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06voting\x18\x02 \x01(\bR\x06voting\x12\x1c\n" +
@@ -1935,7 +2051,7 @@ func file_adminpb_admin_proto_rawDescGZIP() []byte {
 	return file_adminpb_admin_proto_rawDescData
 }
 
-var file_adminpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_adminpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_adminpb_admin_proto_goTypes = []any{
 	(*CreateRoom)(nil),            // 0: lantern.admin.CreateRoom
 	(*Rooms)(nil),                 // 1: lantern.admin.Rooms
@@ -1952,64 +2068,65 @@ var file_adminpb_admin_proto_goTypes = []any{
 	(*Status)(nil),                // 12: lantern.admin.Status
 	(*Upgrade)(nil),               // 13: lantern.admin.Upgrade
 	(*Shard)(nil),                 // 14: lantern.admin.Shard
-	(*Node)(nil),                  // 15: lantern.admin.Node
-	(*Error)(nil),                 // 16: lantern.admin.Error
-	(*Webhook)(nil),               // 17: lantern.admin.Webhook
-	(*Notice)(nil),                // 18: lantern.admin.Notice
-	(*Piece)(nil),                 // 19: lantern.admin.Piece
-	(*Stays)(nil),                 // 20: lantern.admin.Stays
-	nil,                           // 21: lantern.admin.Status.WorkersEntry
-	(*signalpb.Policy)(nil),       // 22: lantern.signal.Policy
-	(*NewDispatch)(nil),           // 23: lantern.admin.NewDispatch
-	(*signalpb.Roster)(nil),       // 24: lantern.signal.Roster
-	(*signalpb.Participant)(nil),  // 25: lantern.signal.Participant
-	(*signalpb.Guest)(nil),        // 26: lantern.signal.Guest
-	(*signalpb.Connection)(nil),   // 27: lantern.signal.Connection
-	(*Recording)(nil),             // 28: lantern.admin.Recording
-	(*timestamppb.Timestamp)(nil), // 29: google.protobuf.Timestamp
-	(*Dispatch)(nil),              // 30: lantern.admin.Dispatch
-	(*signalpb.Track)(nil),        // 31: lantern.signal.Track
-	(*signalpb.Summary)(nil),      // 32: lantern.signal.Summary
-	(*signalpb.Event)(nil),        // 33: lantern.signal.Event
+	(*RoomCell)(nil),              // 15: lantern.admin.RoomCell
+	(*Node)(nil),                  // 16: lantern.admin.Node
+	(*Error)(nil),                 // 17: lantern.admin.Error
+	(*Webhook)(nil),               // 18: lantern.admin.Webhook
+	(*Notice)(nil),                // 19: lantern.admin.Notice
+	(*Piece)(nil),                 // 20: lantern.admin.Piece
+	(*Stays)(nil),                 // 21: lantern.admin.Stays
+	nil,                           // 22: lantern.admin.Status.WorkersEntry
+	(*signalpb.Policy)(nil),       // 23: lantern.signal.Policy
+	(*NewDispatch)(nil),           // 24: lantern.admin.NewDispatch
+	(*signalpb.Roster)(nil),       // 25: lantern.signal.Roster
+	(*signalpb.Participant)(nil),  // 26: lantern.signal.Participant
+	(*signalpb.Guest)(nil),        // 27: lantern.signal.Guest
+	(*signalpb.Connection)(nil),   // 28: lantern.signal.Connection
+	(*Recording)(nil),             // 29: lantern.admin.Recording
+	(*timestamppb.Timestamp)(nil), // 30: google.protobuf.Timestamp
+	(*Dispatch)(nil),              // 31: lantern.admin.Dispatch
+	(*signalpb.Track)(nil),        // 32: lantern.signal.Track
+	(*signalpb.Summary)(nil),      // 33: lantern.signal.Summary
+	(*signalpb.Event)(nil),        // 34: lantern.signal.Event
 }
 var file_adminpb_admin_proto_depIdxs = []int32{
-	22, // 0: lantern.admin.CreateRoom.policy:type_name -> lantern.signal.Policy
-	23, // 1: lantern.admin.CreateRoom.dispatches:type_name -> lantern.admin.NewDispatch
+	23, // 0: lantern.admin.CreateRoom.policy:type_name -> lantern.signal.Policy
+	24, // 1: lantern.admin.CreateRoom.dispatches:type_name -> lantern.admin.NewDispatch
 	2,  // 2: lantern.admin.Rooms.rooms:type_name -> lantern.admin.Room
-	24, // 3: lantern.admin.Room.roster:type_name -> lantern.signal.Roster
-	25, // 4: lantern.admin.Room.hidden:type_name -> lantern.signal.Participant
-	26, // 5: lantern.admin.Room.guests:type_name -> lantern.signal.Guest
-	27, // 6: lantern.admin.Room.connections:type_name -> lantern.signal.Connection
+	25, // 3: lantern.admin.Room.roster:type_name -> lantern.signal.Roster
+	26, // 4: lantern.admin.Room.hidden:type_name -> lantern.signal.Participant
+	27, // 5: lantern.admin.Room.guests:type_name -> lantern.signal.Guest
+	28, // 6: lantern.admin.Room.connections:type_name -> lantern.signal.Connection
 	3,  // 7: lantern.admin.Room.saved:type_name -> lantern.admin.SavedRoom
-	28, // 8: lantern.admin.Room.recordings:type_name -> lantern.admin.Recording
-	29, // 9: lantern.admin.Room.started:type_name -> google.protobuf.Timestamp
-	30, // 10: lantern.admin.Room.dispatches:type_name -> lantern.admin.Dispatch
-	22, // 11: lantern.admin.SavedRoom.policy:type_name -> lantern.signal.Policy
-	29, // 12: lantern.admin.SavedRoom.expires:type_name -> google.protobuf.Timestamp
+	29, // 8: lantern.admin.Room.recordings:type_name -> lantern.admin.Recording
+	30, // 9: lantern.admin.Room.started:type_name -> google.protobuf.Timestamp
+	31, // 10: lantern.admin.Room.dispatches:type_name -> lantern.admin.Dispatch
+	23, // 11: lantern.admin.SavedRoom.policy:type_name -> lantern.signal.Policy
+	30, // 12: lantern.admin.SavedRoom.expires:type_name -> google.protobuf.Timestamp
 	3,  // 13: lantern.admin.SavedRooms.rooms:type_name -> lantern.admin.SavedRoom
-	25, // 14: lantern.admin.Person.participant:type_name -> lantern.signal.Participant
-	31, // 15: lantern.admin.Person.tracks:type_name -> lantern.signal.Track
-	27, // 16: lantern.admin.Person.connection:type_name -> lantern.signal.Connection
-	32, // 17: lantern.admin.Person.summary:type_name -> lantern.signal.Summary
+	26, // 14: lantern.admin.Person.participant:type_name -> lantern.signal.Participant
+	32, // 15: lantern.admin.Person.tracks:type_name -> lantern.signal.Track
+	28, // 16: lantern.admin.Person.connection:type_name -> lantern.signal.Connection
+	33, // 17: lantern.admin.Person.summary:type_name -> lantern.signal.Summary
 	7,  // 18: lantern.admin.Log.entries:type_name -> lantern.admin.LogEntry
-	33, // 19: lantern.admin.LogEntry.event:type_name -> lantern.signal.Event
+	34, // 19: lantern.admin.LogEntry.event:type_name -> lantern.signal.Event
 	8,  // 20: lantern.admin.LogEntry.claim:type_name -> lantern.admin.Claim
-	32, // 21: lantern.admin.LogEntry.summary:type_name -> lantern.signal.Summary
-	29, // 22: lantern.admin.Claim.time:type_name -> google.protobuf.Timestamp
+	33, // 21: lantern.admin.LogEntry.summary:type_name -> lantern.signal.Summary
+	30, // 22: lantern.admin.Claim.time:type_name -> google.protobuf.Timestamp
 	11, // 23: lantern.admin.Workers.workers:type_name -> lantern.admin.Worker
 	14, // 24: lantern.admin.Status.shards:type_name -> lantern.admin.Shard
-	21, // 25: lantern.admin.Status.workers:type_name -> lantern.admin.Status.WorkersEntry
+	22, // 25: lantern.admin.Status.workers:type_name -> lantern.admin.Status.WorkersEntry
 	13, // 26: lantern.admin.Status.upgrade:type_name -> lantern.admin.Upgrade
-	15, // 27: lantern.admin.Shard.nodes:type_name -> lantern.admin.Node
-	18, // 28: lantern.admin.Webhook.events:type_name -> lantern.admin.Notice
-	33, // 29: lantern.admin.Notice.event:type_name -> lantern.signal.Event
-	29, // 30: lantern.admin.Notice.time:type_name -> google.protobuf.Timestamp
-	28, // 31: lantern.admin.Notice.recording:type_name -> lantern.admin.Recording
-	25, // 32: lantern.admin.Notice.sender:type_name -> lantern.signal.Participant
-	32, // 33: lantern.admin.Notice.summary:type_name -> lantern.signal.Summary
-	20, // 34: lantern.admin.Notice.stays:type_name -> lantern.admin.Stays
-	19, // 35: lantern.admin.Notice.piece:type_name -> lantern.admin.Piece
-	32, // 36: lantern.admin.Stays.summaries:type_name -> lantern.signal.Summary
+	16, // 27: lantern.admin.Shard.nodes:type_name -> lantern.admin.Node
+	19, // 28: lantern.admin.Webhook.events:type_name -> lantern.admin.Notice
+	34, // 29: lantern.admin.Notice.event:type_name -> lantern.signal.Event
+	30, // 30: lantern.admin.Notice.time:type_name -> google.protobuf.Timestamp
+	29, // 31: lantern.admin.Notice.recording:type_name -> lantern.admin.Recording
+	26, // 32: lantern.admin.Notice.sender:type_name -> lantern.signal.Participant
+	33, // 33: lantern.admin.Notice.summary:type_name -> lantern.signal.Summary
+	21, // 34: lantern.admin.Notice.stays:type_name -> lantern.admin.Stays
+	20, // 35: lantern.admin.Notice.piece:type_name -> lantern.admin.Piece
+	33, // 36: lantern.admin.Stays.summaries:type_name -> lantern.signal.Summary
 	37, // [37:37] is the sub-list for method output_type
 	37, // [37:37] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
@@ -2035,14 +2152,14 @@ func file_adminpb_admin_proto_init() {
 		(*SendMessage_Text)(nil),
 		(*SendMessage_Data)(nil),
 	}
-	file_adminpb_admin_proto_msgTypes[16].OneofWrappers = []any{}
+	file_adminpb_admin_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_adminpb_admin_proto_rawDesc), len(file_adminpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

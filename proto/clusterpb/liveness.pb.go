@@ -260,8 +260,8 @@ func (x *Heartbeat) GetShards() uint32 {
 	return 0
 }
 
-// Watch tells a worker where to send its UDP heartbeats. The first shard's leader
-// repeats it for as long as the worker answers probes.
+// Watch tells a worker where to send its UDP heartbeats. The leader of its own shard, or of the first if it
+// has no cell, repeats it for as long as the worker answers probes.
 type Watch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Other workers, as "ip:port".

@@ -55,14 +55,14 @@ func (c *call) status() (*adminpb.Status, error) {
 		for _, node := range nodes {
 			s.Nodes = append(s.Nodes, &adminpb.Node{Name: node.GetName(), Voting: node.GetVoting(), Reachable: node.GetReachable()})
 		}
-		for _, w := range shard.GetWorkers() {
-			status.Rooms += w.GetRooms()
-			status.Participants += w.GetParticipants()
-		}
+		countWorkers(s, shard.GetWorkers())
+		status.Rooms += s.GetRooms()
+		status.Participants += s.GetParticipants()
 		status.Shards = append(status.Shards, s)
 	}
 	for _, w := range workers(shards) {
 		status.Workers[w.GetState()]++
+		status.Cells = status.GetCells() || w.GetCell() != 0
 	}
 	return status, nil
 }
@@ -83,7 +83,7 @@ func workers(shards []*clusterpb.Shard) []*adminpb.Worker {
 			if w == nil {
 				w = &adminpb.Worker{
 					Name: who.GetName(), Id: who.GetId(), State: Ready, Capacity: beat.GetCapacity(), Load: beat.GetLoad(),
-					Address: who.GetAddress(), Host: hello.GetHost(), Zone: hello.GetZone(), Build: hello.GetBuild(),
+					Address: who.GetAddress(), Host: hello.GetHost(), Zone: hello.GetZone(), Build: hello.GetBuild(), Cell: hello.GetCell(),
 				}
 				byID[who.GetId()] = w
 			}

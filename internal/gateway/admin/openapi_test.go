@@ -40,6 +40,7 @@ var operations = map[string]struct {
 	"POST /v1/rooms":                 {"createRoom", "Start a meeting unless one is running, and save the room's settings", &adminpb.CreateRoom{}},
 	"GET /v1/rooms/{room}":           {"getRoom", "Show a room and its people", nil},
 	"GET /v1/rooms/{room}/log":       {"readLog", "Read a room's recent history", nil},
+	"GET /v1/cell":                   {"getRoomCell", "Say which cell's gateways a room's people should be sent to", nil},
 	"DELETE /v1/rooms/{room}":        {"deleteRoom", "End any meeting, and delete the room's saved settings", nil},
 	"POST /v1/rooms/{room}/end":      {"endMeeting", "End the meeting, and keep the room's saved settings", nil},
 	"PUT /v1/rooms/{room}/metadata":  {"setMetadata", "Set the room's metadata", &signalpb.Metadata{}},

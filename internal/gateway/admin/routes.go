@@ -58,6 +58,8 @@ var routes = map[string]route{
 	"GET /v1/recordings":             to((*call).listRecordings, "room"),
 	"GET /v1/recordings/{recording}": to((*call).showRecording, "room"),
 
+	"GET /v1/cell": to((*call).showCell, "room"),
+
 	"GET " + BackupPath:        to((*call).backUp, "page"),
 	"POST " + BackupStoredPath: to((*call).noteBackup, ""),
 	"POST " + RestorePath:      to((*call).restore, ""),

@@ -111,13 +111,7 @@ func (t *Term) answer(r *round) {
 		}
 		switch kind := c.request.GetKind().(type) {
 		case *clusterpb.ToStore_Sync:
-			if c.from.Hello.GetWorker() != nil {
-				t.revokeStale(c.from, kind.Sync)
-				t.syncStandbys(c.from)
-			} else if c.from.Hello.GetGateway() != "" && !c.subscribed {
-				t.directory.subscribe(c.from, kind.Sync.GetDirectory())
-			}
-			c.from.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Synced{Synced: &clusterpb.Synced{}}})
+			t.answerSync(c, kind.Sync)
 		case *clusterpb.ToStore_Read:
 			t.read(r, c, reply)
 		case *clusterpb.ToStore_Inspect:
@@ -135,6 +129,19 @@ func (t *Term) answer(r *round) {
 			c.from.reply(reply)
 		}
 	}
+}
+
+func (t *Term) answerSync(c call, m *clusterpb.Sync) {
+	switch {
+	case c.from.Hello.GetWorker() != nil:
+		t.revokeStale(c.from, m)
+		t.syncStandbys(c.from)
+	case m.GetWithoutDirectory():
+		t.directory.unsubscribe(c.from)
+	case c.from.Hello.GetGateway() != "" && !c.subscribed:
+		t.directory.subscribe(c.from, m.GetDirectory())
+	}
+	c.from.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Synced{Synced: &clusterpb.Synced{}}})
 }
 
 func (t *Term) locate(name string, reply *clusterpb.Reply) {

@@ -14,9 +14,6 @@ import (
 )
 
 const (
-	// gatewayQuiet is two answers to heartbeats and a margin.
-	gatewayQuiet = 1200 * time.Millisecond
-
 	// News that nobody waits for may wait waitPerGateway for each gateway, to share a packet.
 	// In a rush of new rooms, every commit would otherwise be a packet to every gateway.
 	waitPerGateway, maxNewsWait = 500 * time.Microsecond, 100 * time.Millisecond
@@ -35,8 +32,8 @@ type directory struct {
 	bulk  *bulk.Queue
 	// history is the store's.
 	history uint64
-	// gateways have sent a Sync in this term.
-	gateways []*Peer
+	// gateways have asked for the directory in this term. Those that are absent have asked to be spared it.
+	gateways, absent []*Peer
 	// revision and workers are what they have been told.
 	revision uint64
 	workers  map[uint64]*logpb.Worker
@@ -156,18 +153,11 @@ func (d *directory) list() []roomlog.Change {
 	return d.listing
 }
 
-// heardGateways returns, in order, the names of the gateways that could report a lost worker. One whose
-// machine is gone has an open link for a while yet, and must not block a verdict.
-func (d *directory) heardGateways(now time.Time) []string {
-	d.gateways = slices.DeleteFunc(d.gateways, (*Peer).gone)
-	heard := make([]string, 0, len(d.gateways))
-	for _, gateway := range d.gateways {
-		if now.Sub(gateway.heard) < gatewayQuiet {
-			heard = append(heard, gateway.Hello.GetGateway())
-		}
-	}
-	slices.Sort(heard)
-	return slices.Compact(heard) // One that has used a tunnel has two links.
+// unsubscribe ends what a gateway is sent.
+func (d *directory) unsubscribe(gateway *Peer) {
+	d.bulk.Cancel(gateway.Link, copyCall)
+	d.gateways = slices.DeleteFunc(d.gateways, func(other *Peer) bool { return other == gateway })
+	d.absent = append(slices.DeleteFunc(d.absent, func(other *Peer) bool { return other == gateway || other.gone() }), gateway)
 }
 
 // directoryPages cuts up a copy of the directory.

@@ -83,8 +83,8 @@ func (n *lossNotice) due(now time.Time, anyWorker bool) bool {
 // standing has the fields of clusterpb.Standing.
 type standing struct {
 	placement.Standing
-	noticeOwed, crowded bool
-	shortage            shortage
+	noticeOwed, crowded, standsIn bool
+	shortage                      shortage
 	// automaticAgents is replaced when it changes, and may be nil.
 	automaticAgents *[]string
 }
@@ -94,15 +94,19 @@ func (t *Term) TellStandings() {
 	era, noticeOwed, crowded := t.table.Header().Era, t.notice.due(t.now, len(t.workers) > 0), t.space.Refuses || t.Placer.Crowded()
 	automaticAgents := t.agents.automatic(t.now)
 	for _, id := range slices.Sorted(maps.Keys(t.workers)) {
-		if !t.Placer.Health.Knows(id) {
+		if !t.Placer.Knows(id) {
 			continue
 		}
 		for _, link := range t.workers[id].links {
-			link.tell(standing{t.Placer.WorkerStanding(id), noticeOwed, crowded, t.space.shortage(), automaticAgents}, era, t.cfg.History)
+			link.tell(standing{t.Placer.WorkerStanding(id), noticeOwed, crowded, false, t.space.shortage(), automaticAgents}, era, t.cfg.History)
 		}
 	}
 	for _, gateway := range t.directory.gateways {
-		gateway.tell(standing{Standing: t.Placer.GatewayStanding(gateway.Hello.GetGateway())}, era, t.cfg.History)
+		var s standing
+		if t.witnesses(gateway) {
+			s = standing{Standing: t.Placer.GatewayStanding(gateway.Hello.GetGateway()), standsIn: t.visits(gateway)}
+		}
+		gateway.tell(s, era, t.cfg.History)
 	}
 }
 
@@ -110,7 +114,7 @@ func (p *Peer) tell(s standing, era uint32, history uint64) {
 	if p.told == nil || *p.told != s {
 		p.told = new(s)
 		m := &clusterpb.Standing{Drained: s.Drained, Unlinked: s.Unlinked, NoGateways: s.NoGateways, Era: era, NoticeOwed: s.noticeOwed, History: history, Crowded: s.crowded}
-		m.Shortage, m.Duty = s.shortage.message(), s.Duty.Message()
+		m.Shortage, m.Duty, m.StandsIn = s.shortage.message(), s.Duty.Message(), s.standsIn
 		if s.automaticAgents != nil {
 			m.AutomaticAgents = *s.automaticAgents
 		}

@@ -71,7 +71,7 @@ func (t *Term) inspect(r *round, c call, reply *clusterpb.Reply, rooms func() []
 	}
 	shard := t.describe()
 	shard.Workers = t.workerStatus()
-	shard.Linked, shard.Cordons = t.linked(shard.GetWorkers()), t.Placer.Cordons()
+	shard.Linked, shard.Cordons = t.linked(), t.Placer.Cordons()
 	if !c.request.GetInspect().GetWithRooms() {
 		reply.Shard = shard
 		c.from.reply(reply)
@@ -107,18 +107,20 @@ func (t *Term) workerStatus() []*clusterpb.WorkerStatus {
 	return status
 }
 
-// linked names the live workers and gateways that have sent a Sync.
-func (t *Term) linked(workers []*clusterpb.WorkerStatus) (names []string) {
-	for _, w := range workers {
-		if who := w.GetHello().GetWorker(); t.workers[who.GetId()] != nil && t.Placer.Health.Hears(who.GetId()) {
-			names = append(names, "worker "+who.GetName())
+// linked names the live workers and gateways that have sent a Sync, those of other cells included.
+func (t *Term) linked() (names []string) {
+	for id, w := range t.workers {
+		if t.Placer.Hears(id) {
+			names = append(names, "worker "+w.links[0].Hello.GetWorker().GetName())
 		}
 	}
-	for _, name := range t.directory.heardGateways(t.now) {
-		names = append(names, "gateway "+name)
+	for _, gateway := range slices.Concat(t.directory.gateways, t.directory.absent) {
+		if t.hears(gateway) {
+			names = append(names, "gateway "+gateway.Hello.GetGateway())
+		}
 	}
 	slices.Sort(names)
-	return names
+	return slices.Compact(names)
 }
 
 func (t *Term) roomStatus(withEnded bool) []*clusterpb.RoomStatus {

@@ -62,6 +62,8 @@ type Term struct {
 	directory directory
 	workers   subscribers
 	notice    lossNotice
+	// visitorsStandIn means that the gateways of other cells are the witnesses.
+	visitorsStandIn bool
 	// full holds the epochs whose logs have refused an append, oldest first.
 	full []fullLog
 
@@ -237,8 +239,7 @@ func (t *Term) handle(from *Peer, m *clusterpb.ToStore) {
 	case *clusterpb.ToStore_Cancel:
 		t.Bulk.Cancel(from.Link, m.GetCall())
 	case *clusterpb.ToStore_ReachReport:
-		t.Placer.Health.Sight(t.now, from.Hello.GetGateway(), kind.ReachReport)
-		t.round.news = true
+		t.sight(from, kind.ReachReport)
 	default:
 		if !t.overtaken(m.GetAttempt()) {
 			t.round.calls = append(t.round.calls, call{from: from, request: m})
@@ -257,7 +258,7 @@ func (t *Term) Seal(view []health.Observation, quorum int, force bool) []byte {
 	}
 	t.releaseHeld()
 	t.notice.renew(t.now, view)
-	t.Placer.Health.SetGateways(t.directory.heardGateways(t.now))
+	t.Placer.Health.SetGateways(t.heardGateways())
 	r.Plan = t.Placer.Step(t.now, view, quorum)
 	t.claimMoves()
 	t.sendPreloads(r.Preloads)

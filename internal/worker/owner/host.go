@@ -19,6 +19,8 @@ import (
 // Store is the worker's side of shards.Set.
 type Store interface {
 	Count() int
+	Home() int
+	Linked(shard int) bool
 	Chain(room string) []int
 	Send(shard int, m *clusterpb.ToStore)
 	Available(shard int) bool

@@ -99,7 +99,7 @@ func (m *movers) leavesRoom(moving *logpb.Moving) bool {
 
 // obstacle returns the reason why a room cannot be asked now, or nil.
 func (m *movers) obstacle(to string) *signalpb.Error {
-	down := func(shard int) bool { return !m.host.Store.Available(shard) }
+	down := func(shard int) bool { return m.host.Store.Linked(shard) && !m.host.Store.Available(shard) }
 	switch {
 	case m.state.Version() < version.Invitations:
 		return room.UpgradeUnderWay()

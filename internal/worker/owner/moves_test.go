@@ -13,6 +13,7 @@ import (
 type halfDown struct{ Store }
 
 func (halfDown) Available(shard int) bool { return shard == 0 }
+func (halfDown) Linked(int) bool          { return true }
 func (halfDown) Chain(room string) []int  { return []int{map[string]int{"far": 1}[room]} }
 
 func TestAMoveIsRefusedWhileTheOtherShardIsDownOrAnUpgradeIsUnfinished(t *testing.T) {

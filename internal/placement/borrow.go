@@ -1,0 +1,205 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/health"
+	"github.com/lanternwork/lantern/internal/shardlist"
+	"github.com/lanternwork/lantern/internal/spell"
+)
+
+// A shard places rooms on the workers of its own cell. It also hears those of the cells before it, which are lenders.
+// A lender counts for nothing until it is borrowed: not for the reserve, a mass silence or the gateways' list.
+// From then until it is returned, it is one of the placer's workers. See journal/cells.md.
+
+const (
+	// borrowAhead is how far short of refusing rooms a shard begins to borrow.
+	borrowAhead = 0.05
+	// A cell lends while its workers' mean fill is under spareFill, or under lenderShare of the borrower's.
+	spareFill, lenderShare = targetLoad * 2 / 3, 0.9
+	// spreadFill is how full a shard that has begun to borrow lets its workers get, so that no lender is left without a reserve.
+	spreadFill = 0.5
+	// Rooms come back once the cell's own workers have been enough for returnPatience. By seats, that is under returnSeats.
+	returnPatience, returnSeats = 30 * time.Second, 0.8
+	// relayTime is how long a returned worker is still watched, since it relays for the last rooms that left it.
+	relayTime = 2 * time.Second
+	// lateLender is the silence after which a lender may be failing with the borrower's own workers.
+	lateLender = health.FailAfter - health.WatchedHeartbeatEvery
+	// fewestWorkers gives each room a standby.
+	fewestWorkers = 2
+)
+
+// loans is what the placer knows of other cells.
+type loans struct {
+	// lenders has the last view of those that are not borrowed.
+	lenders []health.Observation
+	// cell is the shard's own, or 0 while no worker has named any.
+	cell shardlist.Cell
+	// enough holds while the own workers could do without the others.
+	enough spell.Spell
+	// nextForDrain paces the borrowing for a drain that is stuck.
+	nextForDrain time.Time
+}
+
+// loan is a borrowed worker's way back.
+type loan struct {
+	returning bool
+	// unused holds while a returning worker has no room, and stands by for none.
+	unused spell.Spell
+}
+
+// keepLoans borrows the workers that the shard lacks, or returns those that it can do without.
+func (p *Placer) keepLoans() {
+	if p.loans.cell == shardlist.EveryCell {
+		return
+	}
+	limit := hotFill
+	for p.lacksWorkers(limit) && p.borrow() { //mutant:borrow-when-short
+		limit = spreadFill
+	}
+	stuck := slices.ContainsFunc(p.workers, func(w *worker) bool { return w.waiting == waitsForSeats })
+	if stuck && !p.now.Before(p.loans.nextForDrain) {
+		p.loans.nextForDrain = p.now.Add(2 * stuckRetry)
+		p.borrow()
+	}
+	anyBorrowed := slices.ContainsFunc(p.workers, (*worker).borrowed)
+	p.loans.enough.Track(p.now, anyBorrowed && !stuck && p.ownAreEnough())
+	for _, w := range p.workers {
+		hasRooms := len(w.rooms) > 0 || w.bound.seats > 0
+		due := p.loans.enough.Holds() && !hasRooms || p.loans.enough.Lasted(p.now, returnPatience)
+		if w.borrowed() && due && !w.returning { //mutant:return-loans
+			// It is no loss that the reserve should stand in for.
+			w.returning, w.served, p.reserve.recent = true, false, nil
+		}
+		w.returning = w.returning && w.borrowed()
+		w.unused.Track(p.now, w.returning && !hasRooms && w.standsBy.seats == 0)
+	}
+	if p.reserve.recent == nil {
+		p.keepReserve()
+	}
+}
+
+// sound reports whether the shard can count on a worker for more rooms.
+// A suspect is no reason to borrow until rooms need an owner: it may then be the next of many to fail.
+func (p *Placer) sound(w *worker) bool {
+	doubtful := w.Suspect() && len(p.unassigned) > 0
+	return w.Heard() && !doubtful && !w.draining() && !w.Sidelined() && !w.Heartbeat.GetUnreached()
+}
+
+// lacksWorkers reports that rooms are about to be refused, or that those which exist would fill the sound workers past a limit.
+func (p *Placer) lacksWorkers(limit float64) bool {
+	dialling := func(w *worker) bool { return w.Heartbeat == nil && w.Observed() && !w.Lost() }
+	if len(p.rooms) == 0 || slices.ContainsFunc(p.workers, dialling) {
+		return false
+	}
+	used, _ := p.used()
+	capacity, count := p.capacityOf(p.sound)
+	crowded := used.seats > capacity.seats || used.cost > limit*capacity.cost
+	return count < fewestWorkers || crowded || !p.hasSeats(&room{}) || p.loadForRooms() >= maxLoad-borrowAhead
+}
+
+// ownAreEnough reports whether the cell's own workers would carry all its rooms, and keep their reserve.
+func (p *Placer) ownAreEnough() bool {
+	own := func(w *worker) bool { return !w.borrowed() && p.sound(w) }
+	var alone reserve
+	alone.serving, alone.workers = p.capacityOf(own)
+	alone.planLoss(p.workers, own)
+	used, unmeasured := p.used()
+	for _, w := range p.workers {
+		if w.borrowed() {
+			used = used.minus(w.forOthers())
+		}
+	}
+	capacity := alone.afterLoss()
+	return alone.workers >= fewestWorkers && used.seats <= returnSeats*capacity.seats && used.cost+unmeasured <= targetLoad*capacity.cost
+}
+
+func (p *Placer) capacityOf(chosen func(*worker) bool) (capacity need, count int) {
+	for _, w := range p.workers {
+		if chosen(w) {
+			capacity, count = capacity.plus(w.capacity), count+1
+		}
+	}
+	return capacity, count
+}
+
+// forOthers is the part of what a worker uses that other shards account for.
+func (w *worker) forOthers() need {
+	if !w.borrowed() && w.elsewhere == 0 {
+		return need{}
+	}
+	return need{min(float64(w.elsewhere), w.capacity.seats), w.restDemand.measured.cost}
+}
+
+// borrow adds one worker, and reports false if there is none to be had. One that was being returned comes first.
+func (p *Placer) borrow() bool {
+	returning := p.cheapestAmong(func(w *worker) bool { return w.returning }, func(w *worker) float64 { return -float64(len(w.rooms)) })
+	if returning != nil {
+		returning.returning = false
+	} else if i := p.bestLender(); i >= 0 {
+		p.take(p.loans.lenders[i])
+		p.loans.lenders = slices.Delete(p.loans.lenders, i, i+1)
+	} else {
+		return false
+	}
+	p.loans.enough.Track(p.now, false)
+	p.keepReserve()
+	return true
+}
+
+// bestLender returns the position of the emptiest lender whose cell has space, or -1.
+func (p *Placer) bestLender() (best int) {
+	var fills, counts [shardlist.MaxShards + 1]float64
+	for i := range p.loans.lenders {
+		o := &p.loans.lenders[i]
+		if o.Silence < recoveryTime { // The others are about to get the rooms of one that has just gone silent.
+			fills[o.Cell()] += reportedFill(o)
+		}
+		if lends(o) {
+			counts[o.Cell()]++
+		}
+	}
+	used, _ := p.used()
+	capacity, count := p.capacityOf(p.sound)
+	limit := max(spareFill, lenderShare*used.of(capacity))
+	best = -1
+	for i := range p.loans.lenders {
+		o := &p.loans.lenders[i]
+		hasSpace := count == 0 || fills[o.Cell()] < limit*counts[o.Cell()]
+		if lends(o) && hasSpace && (best < 0 || reportedFill(o) < reportedFill(&p.loans.lenders[best])) {
+			best = i
+		}
+	}
+	return best
+}
+
+// lends reports whether a lender is well, and in service in its own cell.
+func lends(o *health.Observation) bool {
+	beat := o.Heartbeat
+	leaving := beat.GetStopping() || len(beat.GetDrainedIn()) > 0
+	sick := beat.GetUnreached() || beat.GetStutters() || beat.GetImpaired() || beat.GetShortOfMemory()
+	return beat != nil && !o.Lost() && !o.Suspected && o.Silence < lateLender && !leaving && !sick
+}
+
+func reportedFill(o *health.Observation) float64 {
+	return max(share(o.Heartbeat.GetLoad()), float64(o.Heartbeat.GetParticipants())/float64(cmp.Or(o.Heartbeat.GetCapacity(), 1)))
+}
+
+// borrowed reports whether one of the placer's workers belongs to another cell.
+func (w *worker) borrowed() bool { return w.OfOtherCell() }
+
+// returned reports whether the placer can forget a borrowed worker.
+func (w *worker) returned(now time.Time) bool { return w.unused.Lasted(now, relayTime) }
+
+// Knows reports whether a worker has been observed, so that its standing is true.
+func (p *Placer) Knows(id uint64) bool {
+	return p.Health.Knows(id) || slices.ContainsFunc(p.loans.lenders, func(o health.Observation) bool { return o.ID == id })
+}
+
+// Hears reports whether a worker's heartbeats arrive, be it a lender's.
+func (p *Placer) Hears(id uint64) bool {
+	heard := func(o health.Observation) bool { return o.ID == id && o.Heartbeat != nil && !o.Lost() }
+	return p.Health.Hears(id) || slices.ContainsFunc(p.loans.lenders, heard)
+}
