@@ -41,6 +41,10 @@ const (
 type Config struct {
 	// StoreNodes of 1, 3 or 5 is one shard; a larger multiple of 3 is shards of 3.
 	StoreNodes, Gateways, Workers int
+	// Cells deals the workers and gateways out to the shards in turn, unless they run the last release.
+	Cells bool
+	// Zones deals the servers of hosts that name no zone out to so many, so that each cell and shard has all.
+	Zones int
 	// Relays may be 0. Those of one host share an address. With RelayOnly, clients are told of no other.
 	Relays    int
 	RelayOnly bool

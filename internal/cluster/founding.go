@@ -17,18 +17,20 @@ import (
 	"github.com/lanternwork/lantern/internal/storeid"
 )
 
-// knowsInit maps a binary's path to a func() bool, which is its answer to hasInit.
-var knowsInit sync.Map
+// helps maps a binary's path and its arguments to a func() string, which returns that command's help.
+var helps sync.Map
+
+func helpOf(binary string, args ...string) string {
+	help, _ := helps.LoadOrStore(fmt.Sprint(binary, args), sync.OnceValue(func() string {
+		help, _ := exec.Command(binary, append(args, "--help")...).Output() // A binary that cannot run is reported when it is started.
+		return string(help)
+	}))
+	return help.(func() string)()
+}
 
 // hasInit reports whether a binary has `lantern init`, and takes stores' ids. The releases
 // before that, which upgrade tests and comparisons still start, found a store by --found.
-func hasInit(binary string) bool {
-	answer, _ := knowsInit.LoadOrStore(binary, sync.OnceValue(func() bool {
-		help, _ := exec.Command(binary, "--help").Output() // A binary that cannot run is reported when it is started.
-		return strings.Contains(string(help), "\n  init ")
-	}))
-	return answer.(func() bool)()
-}
+func hasInit(binary string) bool { return strings.Contains(helpOf(binary), "\n  init ") }
 
 // nameStores gives each shard its id. That follows from the credentials, so that
 // every host arrives at the same one, and so does a cluster that starts again with them.

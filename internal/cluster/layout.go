@@ -109,6 +109,7 @@ func (c *Cluster) place(role Role) (*Process, error) {
 	if role == Store {
 		p.Shard = number / c.shardSize()
 	}
+	c.group(p, number)
 	if err := c.address(p); err != nil {
 		return nil, err
 	}
@@ -197,8 +198,8 @@ func (c *Cluster) arguments(p *Process, found bool) []string {
 		args = slices.Concat(args, c.storeFlags(p.binary), c.relayFlags())
 		args = append(args, "--advertise", p.advertised.String(), "--loops", strconv.Itoa(c.loops()),
 			"--media", c.cfg.Bound(p.Media[0]).String(), "--media-advertise", p.Media[0].Addr().String())
-		if zone := c.cfg.Hosts[p.Host].Zone; zone != "" {
-			args = append(args, "--zone", zone)
+		if p.Zone != "" {
+			args = append(args, "--zone", p.Zone)
 		}
 		if len(c.cfg.Hosts) > 1 {
 			args = append(args, "--host", p.Listen.Addr().String())
@@ -206,6 +207,9 @@ func (c *Cluster) arguments(p *Process, found bool) []string {
 			// Admission keeps room for the loss of a host, which cannot be the only one.
 			args = append(args, "--host", p.Name)
 		}
+	}
+	if p.Cell != 0 && hasCells(p.binary) {
+		args = append(args, "--cell", strconv.Itoa(p.Cell))
 	}
 	return append(args, c.cfg.Args[p.Role]...)
 }

@@ -23,6 +23,9 @@ type Process struct {
 	Role Role
 	// Shard is a store node's.
 	Shard int
+	// Cell is 0 for a process that has none, and Zone may be empty.
+	Cell int
+	Zone string
 	// Host indexes Config.Hosts.
 	Host  int
 	Local bool

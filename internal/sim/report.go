@@ -34,6 +34,8 @@ type Report struct {
 	RSS map[string]float64 `json:"peak_rss_mb,omitempty"`
 	// PacketsPerCPU counts the time of workers and gateways.
 	PacketsPerCPU float64 `json:"packets_per_cpu_s"`
+	// Links counts those from gateways to workers, at the end of measured time.
+	Links int `json:"links"`
 	// Hosts are in the order of the command line.
 	Hosts []HostReport `json:"hosts,omitempty"`
 
@@ -48,6 +50,9 @@ func (r *Report) fail(err error) { r.OK, r.status, r.Error = false, 1, err.Error
 func (r *Report) fill(judged *check.Report, usages []share.Usage, measured time.Duration) {
 	r.Report, r.OK, r.status = judged, judged.OK, judged.ExitCode()
 	r.CPU, r.RSS = map[string]float64{}, map[string]float64{}
+	for _, usage := range usages {
+		r.Links += usage.Links
+	}
 	for _, role := range meteredRoles {
 		var cpu time.Duration
 		var resident uint64
@@ -135,6 +140,7 @@ func (r *Report) writeFigures(w io.Writer) {
 			say(w, "  %s\t%.1f CPU-seconds, %.0f MiB", role, cpu, r.RSS[role])
 		}
 	}
+	say(w, "  links\t%d from gateways to workers", r.Links)
 	r.writeHosts(w)
 	if r.DiscountedRatio > 0 {
 		say(w, "  controls\tthe machines took %.2f%% of the people's time", 100*r.DiscountedRatio)

@@ -11,11 +11,13 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/netip"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 
 	"github.com/lanternwork/lantern/internal/cluster"
@@ -67,6 +69,10 @@ func (cfg Config) checkFault(fault scenario.Fault) error {
 			return fmt.Errorf("binary: %w", err)
 		}
 	}
+	named := func(host Host) bool { return host.Zone != "" }
+	if fault.Target.Which == scenario.Zone && cfg.Scenario.Cluster.Zones == 0 && !slices.ContainsFunc(cfg.Hosts, named) {
+		return errors.New(`give the cluster "zones", or the hosts an @ZONE`)
+	}
 	return cfg.checkFaultOnHosts(fault)
 }
 
@@ -99,7 +105,7 @@ func (cfg Config) share() share.Config {
 	s, rooms := cfg.Scenario, cfg.Scenario.Rooms()
 	servers := cluster.Config{
 		StoreNodes: s.Cluster.StoreNodes, Gateways: s.Cluster.Gateways, Workers: s.Cluster.Workers,
-		Relays: s.Cluster.Relays, RelayOnly: true,
+		Cells: s.Cluster.Cells, Zones: s.Cluster.Zones, Relays: s.Cluster.Relays, RelayOnly: true,
 		Binary: cmp.Or(cfg.Servers, cfg.Binary), Loops: loopsFor(s, rooms),
 		TLS: s.Cluster.TLS, Cores: s.Cluster.Cores, RoundTrip: s.Cluster.RoundTrip, Added: map[cluster.Role]int{},
 		Host: cfg.Host, Bind: cfg.Bind, Credentials: cfg.Credentials, Disks: cfg.Data,

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -88,12 +89,14 @@ func (d *injector) candidates(role cluster.Role, do scenario.Action, s survey) (
 			}
 		}
 	}
+	lastZone := slices.MaxFunc(d.cluster.Processes(cluster.Worker), func(a, b *cluster.Process) int { return cmp.Compare(a.Zone, b.Zone) }).Zone
 	for _, p := range d.cluster.Processes(role) {
 		if d.down[p.Name] > 0 || d.reserved[p.Name] || d.draining[p.Name] && do.Planned() {
 			continue
 		}
 		live = append(live, candidate{
 			name: p.Name, host: p.Host, shard: p.Shard,
+			inLastZone: p.Zone == lastZone, inFirstCell: p.Cell == 1 || role == cluster.Store && p.Shard == 0,
 			leads:        p.Shard < len(s.shards) && s.shards[p.Shard].GetLeader() == p.Name,
 			participants: people[p.Name], largestRoom: largest[p.Name], inherited: inherited[p.Name],
 		})

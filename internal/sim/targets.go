@@ -13,6 +13,8 @@ type candidate struct {
 	name  string
 	host  int
 	shard int
+	// inLastZone and inFirstCell mark the targets Zone and Cell.
+	inLastZone, inFirstCell bool
 	// leads is set for a store node that leads its shard.
 	leads bool
 	// participants and largestRoom count people: a store node's are its shard's.
@@ -68,6 +70,12 @@ func choose(target scenario.Target, live []candidate, size int, random *rand.Ran
 	case scenario.Majority:
 		most(func(c candidate) int { return rank(c.leads) })
 		count = size/2 + 1
+	case scenario.Zone:
+		keep(func(c candidate) bool { return c.inLastZone })
+		count = len(live)
+	case scenario.Cell:
+		keep(func(c candidate) bool { return c.inFirstCell })
+		count = len(live)
 	case scenario.Host:
 		people := map[int]int{}
 		for _, c := range live {
@@ -89,7 +97,7 @@ func choose(target scenario.Target, live []candidate, size int, random *rand.Ran
 }
 
 func needsLeader(target scenario.Target) bool {
-	blind := []scenario.Which{scenario.Any, scenario.All, scenario.Some, scenario.Host}
+	blind := []scenario.Which{scenario.Any, scenario.All, scenario.Some, scenario.Host, scenario.Zone, scenario.Cell}
 	return target.Role == scenario.Placer || target.Role == scenario.Store && !slices.Contains(blind, target.Which)
 }
 

@@ -15,7 +15,9 @@ import (
 
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/sim/load/poll"
+	"github.com/lanternwork/lantern/internal/sim/scenario"
 )
 
 // balancerURL is all that the clients behind a balancer know. It is never dialled.
@@ -26,13 +28,14 @@ const balancerURL = "http://balancer.invalid"
 type front struct {
 	balanced bool
 	nearby   []string
+	cluster  scenario.Cluster
 	tls      *tls.Config // Nil without TLS.
 	// all and ready are base URLs.
 	all, ready atomic.Pointer[[]string]
 }
 
 func newFront(job Job) (*front, error) {
-	f := &front{balanced: job.Scenario.Cluster.Balancer, nearby: job.Nearby}
+	f := &front{balanced: job.Scenario.Cluster.Balancer, nearby: job.Nearby, cluster: job.Scenario.Cluster}
 	f.all.Store(&job.Gateways)
 	f.ready.Store(&job.Gateways)
 	if job.Scenario.Cluster.TLS {
@@ -45,15 +48,40 @@ func newFront(job Job) (*front, error) {
 	return f, nil
 }
 
-// urls returns what a newcomer is given: the balancer, or the gateways in an order of its own, nearby ones first.
-func (f *front) urls(random *rand.Rand) []string {
+// urls returns what a newcomer is given: the balancer, or the gateways in an order of its own, those of its room's cell first, and then nearby ones.
+func (f *front) urls(room string, random *rand.Rand) []string {
 	if f.balanced {
 		return []string{balancerURL}
 	}
 	urls := slices.Clone(*f.all.Load())
 	random.Shuffle(len(urls), func(i, j int) { urls[i], urls[j] = urls[j], urls[i] })
-	far := func(gateway string) bool { return !slices.Contains(f.nearby, gateway) }
-	return append(slices.DeleteFunc(slices.Clone(urls), far), slices.DeleteFunc(urls, func(gateway string) bool { return !far(gateway) })...)
+	urls = preferring(urls, f.nearby)
+	if f.cluster.Cells && random.Float64() >= f.cluster.Strays {
+		urls = preferring(urls, f.gatewaysOf(room))
+	}
+	return urls
+}
+
+// gatewaysOf returns those of a room's cell. Package cluster deals them out in turn.
+func (f *front) gatewaysOf(room string) (urls []string) {
+	all, cells := *f.all.Load(), f.cluster.Shards()
+	for i := shardlist.Position(room, cells); i < len(all); i += cells {
+		urls = append(urls, all[i])
+	}
+	return urls
+}
+
+// preferring puts some gateways first, and keeps the order otherwise.
+func preferring(urls, preferred []string) []string {
+	var first, rest []string
+	for _, gateway := range urls {
+		if slices.Contains(preferred, gateway) {
+			first = append(first, gateway)
+		} else {
+			rest = append(rest, gateway)
+		}
+	}
+	return append(first, rest...)
 }
 
 // route splits the URL that a client dials into its gateway's base URL and the path.

@@ -80,8 +80,27 @@ func (g *generator) measured(t time.Duration) time.Duration { return t - g.recor
 
 func (g *generator) nextLoop() *loop { return g.loops[int(g.arrivals.Add(1))%len(g.loops)] }
 
+// warmUpGap is the time between two of a generator's first joins.
+func (job Job) warmUpGap() time.Duration {
+	initial := func(rooms []scenario.Room) (people int) {
+		for _, room := range rooms {
+			if job.Scenario.Groups[room.Group].Joins == nil {
+				people += room.Size
+			}
+		}
+		return people
+	}
+	switch rate := job.Scenario.WarmUpRate; {
+	case rate > 0:
+		return time.Second * time.Duration(initial(job.Scenario.Rooms())) / time.Duration(rate*max(initial(job.Rooms), 1))
+	case job.Generators > 1:
+		return max(warmUpGap, coreGap*time.Duration(job.Generators)/time.Duration(runtime.NumCPU()))
+	}
+	return warmUpGap
+}
+
 func (g *generator) Start(job Job, _ *struct{}) (err error) {
-	g.job, g.record, g.address = job, check.NewRun(job.Scenario, g.origin), localAddress(job.Gateways)
+	g.job, g.record, g.address = job, check.NewRun(job.Scenario, g.origin), localAddress(job.Gateways, job.Index)
 	if g.front, err = newFront(job); err != nil {
 		return err
 	}
@@ -138,10 +157,7 @@ func (g *generator) Start(job Job, _ *struct{}) (err error) {
 		go g.help()
 	}
 	var wait time.Duration
-	gap := warmUpGap
-	if job.Generators > 1 {
-		gap = max(gap, coreGap*time.Duration(job.Generators)/time.Duration(runtime.NumCPU()))
-	}
+	gap := job.warmUpGap()
 	for seat := range largest {
 		initial = slices.DeleteFunc(initial, func(r *room) bool { return seat >= r.plan.Size })
 		for _, r := range initial {
@@ -152,8 +168,10 @@ func (g *generator) Start(job Job, _ *struct{}) (err error) {
 	return nil
 }
 
-// localAddress keeps the sockets on loopback if the gateways are there.
-func localAddress(gateways []string) netip.Addr {
+// localAddress keeps the sockets on loopback if the gateways are there. An address has 28,000 ports,
+// so on Linux, where all of 127.0.0.0/8 is local, only a few generators share one.
+func localAddress(gateways []string, generator int) netip.Addr {
+	const generatorsEach = 4
 	local := netip.IPv4Unspecified()
 	for _, gateway := range gateways {
 		u, err := url.Parse(gateway)
@@ -168,6 +186,9 @@ func localAddress(gateways []string) netip.Addr {
 		default:
 			local = address
 		}
+	}
+	if runtime.GOOS == "linux" && generator >= generatorsEach {
+		return netip.AddrFrom4([4]byte{127, 0, byte(generator / generatorsEach), 1})
 	}
 	return local
 }

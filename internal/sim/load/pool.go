@@ -47,8 +47,8 @@ type Job struct {
 	Key token.Key
 	// Credentials is a folder whose authority signed the gateways' certificates.
 	Credentials string
-	// Generators is how many share the host. The pool sets it.
-	Generators int
+	// Generators is how many share the host, and Index which of them this is. The pool sets both.
+	Generators, Index int
 }
 
 // Census is the state of the participants at one moment, as they see it.
@@ -138,7 +138,7 @@ func Start(ctx context.Context, job Job, command func() *exec.Cmd) (*Pool, error
 	}
 	_, err := ask[struct{}](ctx, p, "Start", func(i int) any {
 		share := job
-		share.Rooms, share.Generators = shares[i], len(shares)
+		share.Rooms, share.Generators, share.Index = shares[i], len(shares), i
 		return share
 	})
 	if err != nil {

@@ -150,6 +150,9 @@ const (
 	Minority    Which = "minority"
 	Majority    Which = "majority"
 	Host        Which = "host"
+	// Zone is the last by name, and Cell the first, so that faults on several roles hit the same one.
+	Zone Which = "zone"
+	Cell Which = "cell"
 )
 
 // String returns the target as a scenario spells it.

@@ -91,10 +91,11 @@ func (s *Scenario) read(node *yaml.Node) error {
 			n, err := strconv.ParseUint(v, 10, 64)
 			return n, err == nil
 		}),
-		"duration": duration(&s.Duration, time.Millisecond),
-		"cluster":  s.Cluster.read,
-		"rooms":    func(n *yaml.Node) error { groups = n; return nil },
-		"faults":   func(n *yaml.Node) error { faults = n; return nil },
+		"duration":     duration(&s.Duration, time.Millisecond),
+		"warm_up_rate": whole(&s.WarmUpRate, 1, 1_000_000),
+		"cluster":      s.Cluster.read,
+		"rooms":        func(n *yaml.Node) error { groups = n; return nil },
+		"faults":       func(n *yaml.Node) error { faults = n; return nil },
 	}.read(node, "duration", "rooms")
 	if err != nil {
 		return err
@@ -125,11 +126,17 @@ func (c *Cluster) read(node *yaml.Node) error {
 		"capacity":    whole(&c.Capacity, 1, 1_000_000),
 		"tls":         boolean(&c.TLS),
 		"balancer":    boolean(&c.Balancer),
+		"cells":       boolean(&c.Cells),
+		"strays":      share(&c.Strays),
+		"zones":       whole(&c.Zones, 1, 9),
 		"cores":       c.readCores,
 		"round_trip":  duration(&c.RoundTrip, 0),
 	}.read(node)
 	if err == nil && c.StoreNodes != 1 && c.StoreNodes != 5 && c.StoreNodes%3 != 0 {
 		return found.wrong("store_nodes", "want 1, 3, 5 or a larger multiple of 3, not %d", c.StoreNodes)
+	}
+	if err == nil && found.has("strays") && !c.Cells {
+		return found.wrong("strays", `this key goes with "cells: true"`)
 	}
 	return err
 }

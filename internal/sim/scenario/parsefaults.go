@@ -83,6 +83,8 @@ func (s *Scenario) readSeries(series *[]Fault, node *yaml.Node) error {
 		return found.wrong("target", "no group is called %q", f.Target.Group)
 	case f.Target.Role == Relay && s.Cluster.Relays == 0:
 		return found.wrong("target", "the cluster has no relays")
+	case f.Target.Which == Cell && !s.Cluster.Cells:
+		return found.wrong("target", "the cluster has no cells")
 	case s.Cluster.Relays > 0 && (f.Do == Congest || f.From == FromClients):
 		return found.wrong("do", "behind relays, a worker has no link to clients")
 	case found.has("times") && !found.has("every"):
@@ -164,7 +166,7 @@ func (t *Target) read(node *yaml.Node) error {
 		t.Which = Some
 		return whole(&t.Count, 1, maxProcesses)(part(which))
 	}
-	choices := []Which{Any, All, Busiest, LargestRoom, Minority, Majority, Host}
+	choices := []Which{Any, All, Busiest, LargestRoom, Minority, Majority, Host, Zone, Cell}
 	switch {
 	case t.Role == Worker:
 		choices = append(choices, Successor)

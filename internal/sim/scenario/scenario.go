@@ -11,8 +11,10 @@ type Scenario struct {
 	// Duration is the measured time, which starts once the initial
 	// participants have their media.
 	Duration time.Duration
-	Cluster  Cluster
-	Groups   []Group
+	// WarmUpRate is how many of those join in a second. With 0, each generator goes as fast as it can.
+	WarmUpRate int
+	Cluster    Cluster
+	Groups     []Group
 	// Faults are in the file's order, which need not be that of time.
 	Faults []Fault
 }
@@ -26,11 +28,19 @@ type Cluster struct {
 	Loops, Capacity int
 	// TLS is between clients and gateways. With Balancer, clients know one URL.
 	TLS, Balancer bool
+	// Cells makes each shard a cell. Without a Balancer people then try their room's cell first, but for a share of Strays.
+	Cells  bool
+	Strays float64
+	// Zones is how many there are, unless the hosts name their own.
+	Zones int
 	// Cores confines each process of a role to that many cores of its own.
 	Cores map[Role]int
 	// RoundTrip is added between any two servers.
 	RoundTrip time.Duration
 }
+
+// Shards counts the store's.
+func (c Cluster) Shards() int { return max(c.StoreNodes/3, 1) }
 
 // Group describes rooms that are alike but for their size.
 type Group struct {

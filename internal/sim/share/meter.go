@@ -21,6 +21,8 @@ type Usage struct {
 	// Resident sums each process's peak, in bytes.
 	Resident map[string]uint64
 	Machine  Machine
+	// Links counts those from gateways to workers, at the end.
+	Links int
 }
 
 // account follows one process, across its restarts.
@@ -73,6 +75,14 @@ func (s *Share) meter() Usage {
 	for _, a := range accounts {
 		total.CPU[a.role] += a.last - a.first
 		total.Resident[a.role] += a.peak
+	}
+	for _, p := range s.cluster.Local() {
+		if p.Role == cluster.Gateway {
+			asking, cancel := context.WithTimeout(s.ctx, time.Second)
+			links, _ := p.Metric(asking, "lantern_gateway_workers") // One that is down has none.
+			total.Links += int(links)
+			cancel()
+		}
 	}
 	return total
 }
