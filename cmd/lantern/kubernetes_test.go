@@ -257,6 +257,23 @@ func TestTheHelmChart(t *testing.T) {
 			t.Error("three must be the minimum, and an upgrade must not go back to it")
 		}
 	})
+	t.Run("each cell has its own pods, service and autoscaler", func(t *testing.T) {
+		objects := workloads(t, helm("template", "store.laterShards={b.example:7000}", "worker.replicas=0", "worker.autoscaling.prometheus=http://prometheus:9090",
+			"cells[0].workers=4,cells[0].gateways=2", "cells[1].workers=5,cells[1].gateways=3,cells[1].namespace=second"))
+		for _, role := range []string{"worker", "gateway"} {
+			config := filepath.Join(t.TempDir(), "lantern.yaml")
+			if err := os.WriteFile(config, []byte(objects["ConfigMap/lantern-"+role].Data["lantern.yaml"]), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			if line := parseAsPod(t, objects["Deployment/"+role+"-2"], config, "10.0.0.7"); max(line.Worker.Cell, line.Gateway.Cell) != 2 {
+				t.Errorf("the second cell's %s has no --cell 2", role)
+			}
+		}
+		_, sharedScales := objects["ScaledObject/worker"]
+		if sharedScales || objects["ScaledObject/worker-2"].Spec.Least != 5 || objects["Deployment/gateway-2"].Spec.Replicas != 3 || objects["Service/gateway-1"].Kind == "" {
+			t.Errorf("the objects are %v", slices.Sorted(maps.Keys(objects)))
+		}
+	})
 	t.Run("with relays alone, workers need no host networking", func(t *testing.T) {
 		relays := []string{"relay.replicas=2", "relay.addresses={203.0.113.5,2001:db8::5}", "relay.turn.host=relay.example", "gateway.turn.secret=turn"}
 		helm("lint", relays...)

@@ -288,6 +288,13 @@ groups:
         annotations:
           summary: "After the loss that is planned for, the workers would be over 60% busy. New rooms are refused from 70%."
 
+      - alert: LanternCellIsBorrowing
+        expr: lantern_store_workers{state="borrowed"} > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The cell that {{ $labels.instance }} leads has too few workers, and uses those of other cells."
+
       - alert: LanternWorkerIsSick
         expr: max(lantern_store_workers_sidelined) > 0
         for: 5m

@@ -256,6 +256,19 @@ tests:
           - exp_labels: {severity: ticket}
             exp_annotations: {summary: "After the loss that is planned for, the workers would be over 60% busy. New rooms are refused from 70%."}
 
+  - name: LanternCellIsBorrowing
+    interval: 15s
+    input_series:
+      - {series: 'lantern_store_workers{instance="s1",state="borrowed"}', values: 3x50}
+      - {series: 'lantern_store_workers{instance="s2",state="serving"}', values: 30x50}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: LanternCellIsBorrowing, exp_alerts: []}
+      - eval_time: 11m
+        alertname: LanternCellIsBorrowing
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: s1, state: borrowed}
+            exp_annotations: {summary: "The cell that s1 leads has too few workers, and uses those of other cells."}
+
   - name: LanternWorkerIsSick
     interval: 15s
     input_series:

@@ -76,6 +76,18 @@ worker:
   nodeSelector: {lantern/worker: "true"}
   tolerations: []
 
+# With several shards, give each a cell of its own workers and gateways: one entry for each, in their order. See docs/scale.md.
+# Cell N's gateways have the service gateway-N. The service `gateway` leads to all, and the replicas above, which serve every shard, may then be 0.
+# - {workers: 30, gateways: 6}
+# - workers: 30
+#   gateways: 6
+#   # Where the shard's release is. Autoscaling needs it for all but the first.
+#   namespace: lantern-2
+#   # These try a release in one cell first.
+#   workerTag: v0.2.0
+#   gatewayTag: v0.2.0
+cells: []
+
 # Relays serve WHIP, WHEP and networks without UDP. See docs/relay.md.
 relay:
   tag: v0.1.0

@@ -1,10 +1,10 @@
 {{/*
 What all roles' pods share. These take the chart's root, a role, and secrets: the
-secrets to mount beside the credentials, by folder.
+secrets to mount beside the credentials, by folder. A cell's pods also have a cell, and may have a tag.
 */}}
 
 {{- define "lantern.labels" -}}
-{app: lantern, role: {{ .role }}}
+{app: lantern, role: {{ .role }}{{ with .cell }}, cell: {{ quote . }}{{ end }}}
 {{- end }}
 
 {{- define "lantern.podMetadata" -}}
@@ -40,7 +40,7 @@ volumes:
 {{- define "lantern.container" -}}
 {{- $values := get .root.Values .role -}}
 name: {{ .role }}
-image: {{ printf "%s:%s" ($values.repository | default .root.Values.image.repository) $values.tag | quote }}
+image: {{ printf "%s:%s" ($values.repository | default .root.Values.image.repository) (.tag | default $values.tag) | quote }}
 args: [{{ .role }}, --config, /config/lantern.yaml]
 livenessProbe:
   httpGet: {path: /livez, port: ops}

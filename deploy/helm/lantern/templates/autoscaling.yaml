@@ -1,12 +1,14 @@
-{{- with .Values.worker.autoscaling }}
-{{- if .prometheus -}}
+{{- range $group := include "lantern.groups" (dict "root" . "role" "worker") | fromYamlArray }}
+{{- if $group.scaled }}
+{{- with $.Values.worker.autoscaling }}
+---
 apiVersion: keda.sh/v1alpha1
 kind: ScaledObject
 metadata:
-  name: worker
+  name: {{ $group.name }}
 spec:
-  scaleTargetRef: {name: worker}
-  minReplicaCount: {{ $.Values.worker.replicas }}
+  scaleTargetRef: {name: {{ $group.name }}}
+  minReplicaCount: {{ $group.replicas }}
   maxReplicaCount: {{ .maxReplicas }}
   pollingInterval: 15
   triggers:
@@ -14,7 +16,7 @@ spec:
       metadata:
         serverAddress: {{ quote .prometheus }}
         # Only a shard's leader gives more than 0. Without one there is no value, and nothing is scaled.
-        query: max(lantern_store_workers_needed{namespace="{{ $.Release.Namespace }}"} > 0)
+        query: max(lantern_store_workers_needed{namespace="{{ required "autoscaling needs the namespace of each later cell's store" $group.namespace }}"} > 0)
         ignoreNullValues: "false"
         threshold: "1"
   advanced:
@@ -23,5 +25,6 @@ spec:
         scaleDown:
           stabilizationWindowSeconds: 300
           policies: [{type: Percent, value: 8, periodSeconds: 60}]
+{{- end }}
 {{- end }}
 {{- end }}

@@ -3,11 +3,15 @@
 {{- with .Values.gateway.tlsSecret }}{{ $_ := set $this.secrets "tls" . }}{{ end }}
 {{- if or .Values.gateway.turn.urls .Values.relay.turn.host }}
 {{- $_ := set $this.secrets "turn" (required "gateway.turn.urls and relay.turn.host need gateway.turn.secret" .Values.gateway.turn.secret) }}
-{{- end -}}
+{{- end }}
+{{- range $group := include "lantern.groups" $this | fromYamlArray }}
+{{- $this := merge (pick $group "cell" "tag") $this }}
+{{- with $ }}
+---
 apiVersion: v1
 kind: Service
 metadata:
-  name: gateway
+  name: {{ $group.name }}
   annotations: {{ toJson .Values.gateway.service.annotations }}
 spec:
   type: {{ .Values.gateway.service.type }}
@@ -18,9 +22,9 @@ spec:
 apiVersion: apps/v1
 kind: Deployment
 metadata:
-  name: gateway
+  name: {{ $group.name }}
 spec:
-  replicas: {{ .Values.gateway.replicas }}
+  replicas: {{ $group.replicas }}
   # A gateway that cannot find the store learns so from the first clients that resume on it. The rollout must wait for those.
   minReadySeconds: 30
   strategy:
@@ -38,15 +42,23 @@ spec:
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
             matchLabels: {{ include "lantern.labels" $this }}
+        {{- if $group.cell }}
+        {{- include "lantern.zoneSpread" $this | nindent 8 }}
+        {{- end }}
       containers:
         - {{ include "lantern.container" $this | indent 10 | trim }}
           env:
             - name: LANTERN_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            {{- with $group.cell }}
+            - {name: LANTERN_CELL, value: {{ quote . }}}
+            {{- end }}
           lifecycle:
             # Let the load balancer forget this pod, or the clients that it sends away would come back to it.
             preStop: {sleep: {seconds: 10}}
           ports:
             - {name: clients, containerPort: 8443}
             - {name: ops, containerPort: 7209}
+{{- end }}
+{{- end }}
 {{- end }}

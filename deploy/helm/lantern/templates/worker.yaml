@@ -3,15 +3,19 @@
 {{- if .Values.relay.replicas }}{{ $_ := set $this.secrets "relay" "lantern-relay" }}{{ end }}
 {{- if .Values.worker.webhook.url }}
 {{- $_ := set $this.secrets "webhook" (required "worker.webhook.url needs worker.webhook.secret" .Values.worker.webhook.secret) }}
-{{- end -}}
+{{- end }}
+{{- range $group := include "lantern.groups" $this | fromYamlArray }}
+{{- $this := merge (pick $group "cell" "tag") $this }}
+{{- with $ }}
+---
 # A Deployment, not a DaemonSet, so that `kubectl drain` evicts a worker and waits for it.
 apiVersion: apps/v1
 kind: Deployment
 metadata:
-  name: worker
+  name: {{ $group.name }}
 spec:
-  {{- if not .Values.worker.autoscaling.prometheus }}
-  replicas: {{ .Values.worker.replicas }}
+  {{- if not $group.scaled }}
+  replicas: {{ $group.replicas }}
   {{- end }}
   strategy:
     rollingUpdate: {maxSurge: 8%, maxUnavailable: 0}
@@ -29,11 +33,18 @@ spec:
       hostNetwork: true
       dnsPolicy: ClusterFirstWithHostNet
       {{- end }}
+      {{- if $group.cell }}
+      topologySpreadConstraints:
+        {{- include "lantern.zoneSpread" $this | nindent 8 }}
+      {{- end }}
       containers:
         - {{ include "lantern.container" $this | indent 10 | trim }}
           env:
             - name: LANTERN_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            {{- with $group.cell }}
+            - {name: LANTERN_CELL, value: {{ quote . }}}
+            {{- end }}
             - name: LANTERN_HOST
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
             - name: NODE_IP
@@ -48,4 +59,6 @@ spec:
             - {name: links, containerPort: 7100}
             - {name: liveness, containerPort: 7100, protocol: UDP}
             - {name: ops, containerPort: 7109}
+{{- end }}
+{{- end }}
 {{- end }}
