@@ -324,7 +324,9 @@ func (m *Monitor) reconsider(w *Worker) {
 	// An unreachable worker never stopped its heartbeats. Only a call could show
 	// that it is well again, so without a trial it is the last resort for as long as can be.
 	foundUnreachable := w.failed == Unreachable
-	if w.Heartbeat == nil || w.Suspect() || w.Disqualified() || foundUnreachable && m.now.Sub(w.failedAt) < w.backOff.length {
+	unwell := w.Heartbeat == nil || w.Suspect() || w.Disqualified()
+	backingOff := foundUnreachable && m.now.Sub(w.failedAt) < w.backOff.length
+	if unwell || backingOff {
 		return
 	}
 	w.failed, w.recoveredAt = "", m.now

@@ -179,7 +179,8 @@ func (m *Monitor) inquire() {
 	for _, w := range m.workers {
 		disputed := w.lostLinks >= inquireAfter
 		if w.doubted() { // In a lost zone, it may have lost all of its witnesses too.
-			disputed = m.evidence.guarded(m.now) && w.Lost() && !m.confirmed(w) && (disputed || m.now.Sub(m.panel.agreed) < agreementLife)
+			heldBack := m.evidence.guarded(m.now) && w.Lost() && !m.confirmed(w)
+			disputed = heldBack && (disputed || m.now.Sub(m.panel.agreed) < agreementLife)
 		}
 		if !w.Failed() && w.work.Listed() && disputed { //mutant:inquiries
 			open = append(open, w)

@@ -61,7 +61,9 @@ func (p *Placer) balance() {
 // unfitForBalance is infinite for a worker that should be given no rooms for balance, and else 0.
 func (p *Placer) unfitForBalance(w *worker, desperate bool) float64 {
 	lastResort := w.Avoided() || w.shortOfMemory()
-	if !w.serving() || !w.Reachable() || w.quarantined > 0 || p.now.Sub(w.shedAt) < reversalTime || lastResort && !desperate {
+	unusable := !w.serving() || !w.Reachable() || w.quarantined > 0
+	justShed := p.now.Sub(w.shedAt) < reversalTime
+	if unusable || justShed || lastResort && !desperate {
 		return math.Inf(1)
 	}
 	return 0
@@ -81,7 +83,9 @@ func (p *Placer) shed(from, lightest *worker, desperate bool) {
 		return to.fill(r.soon.plus(to.boundElsewhere())) <= min(from.fill(r.soon.times(-1)), fullLoad)
 	}
 	movable := func(r *room) bool {
-		return r != anchor && !r.Ended && !r.quarantined && r.balancedAt.Before(spell.Later(lightest.Started, p.now.Add(-reversalTime))) && narrows(r, lightest)
+		pinned := r == anchor || r.Ended || r.quarantined
+		rested := r.balancedAt.Before(spell.Later(lightest.Started, p.now.Add(-reversalTime)))
+		return !pinned && rested && narrows(r, lightest)
 	}
 	r := cmp.Or(p.largest(from, restTime, func(r *room) bool { return r.seats() <= smallRoom && movable(r) }), p.largest(from, restTime, movable))
 	if r == nil || !p.maySearch() {
@@ -106,7 +110,10 @@ func (p *Placer) separate(from *worker) {
 		return
 	}
 	to := p.destination(r, func(*worker) float64 { return 0 })
-	if to != nil && to.fits(r.seats()) && !to.Avoided() && !to.shortOfMemory() && to.largeRooms() == 0 && !to.overloadedBy(r) {
+	if to == nil || to.Avoided() || to.shortOfMemory() {
+		return
+	}
+	if hasSpace := to.fits(r.seats()) && !to.overloadedBy(r); hasSpace && to.largeRooms() == 0 {
 		p.bind(r, to, WhyBalance)
 	}
 }

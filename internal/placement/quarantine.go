@@ -145,7 +145,9 @@ func (p *Placer) blameDeath(w *worker, fleet int) {
 	}
 	for _, r := range slices.SortedFunc(maps.Values(w.rooms), largestFirst) {
 		alone := r.streak == longest && ties == 1
-		if r.quarantined || r.quickCrashes >= maxQuickCrashes || alone && (r.quickCrashes >= quarantineCrashes || r.chance < quarantineChance && (fleet >= fleetForChance || r.streak >= smallFleetStreak)) {
+		beyondChance := r.chance < quarantineChance && (fleet >= fleetForChance || r.streak >= smallFleetStreak)
+		culprit := alone && (r.quickCrashes >= quarantineCrashes || beyondChance)
+		if r.quarantined || r.quickCrashes >= maxQuickCrashes || culprit {
 			p.startQuarantine(r)
 		}
 	}

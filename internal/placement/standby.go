@@ -227,7 +227,8 @@ func (p *Placer) readyStandby(r *room) *worker {
 	awaited := p.Health.NoGateways() && w.Suspect() && w.Heard()
 	quarantined := r.quarantined && w.now.seats > 0 || w.quarantined > 0
 	full := w.overloadedBy(r) || !w.fits(r.present())
-	if !w.Reachable() && !awaited || quarantined || full {
+	outOfReach := !w.Reachable() && !awaited
+	if outOfReach || quarantined || full {
 		return nil
 	}
 	return w

@@ -54,7 +54,7 @@ func (a *acknowledger) send() {
 		// libwebrtc hands feedback to its estimator only if it names one of its streams.
 		var newest *inbound
 		for _, in := range m.sources.inbound {
-			if newest == nil || in.layer != nil && (newest.layer == nil || in.newest.at > newest.newest.at) {
+			if newest == nil || in.isLivelierThan(newest) {
 				newest = in
 			}
 		}
@@ -73,10 +73,16 @@ func (a *acknowledger) midFrame() bool {
 }
 
 func (a *acknowledger) service(now time.Duration) {
-	if a.uncovered > 0 && now >= a.due() && (now >= a.due()+framePatience || !a.midFrame()) {
+	due, overdue := now >= a.due(), now >= a.due()+framePatience
+	if a.uncovered > 0 && (overdue || due && !a.midFrame()) {
 		a.send()
 	}
 	if a.uncovered > 0 {
 		a.member.wake(a.due())
 	}
+}
+
+// isLivelierThan reports that a stream carries a layer, and that the other carries none or was heard earlier.
+func (in *inbound) isLivelierThan(other *inbound) bool {
+	return in.layer != nil && (other.layer == nil || in.newest.at > other.newest.at)
 }

@@ -44,8 +44,7 @@ func (r *Room) Checkpoint(now time.Duration) *logpb.Checkpoint {
 func (m *Member) progress(now time.Duration) *logpb.Progress {
 	var slots []*logpb.Slot
 	for _, s := range m.slots.all {
-		if s.indexes.Stale() || s.outrunsSkip(now) || s.lead() > s.loggedLead+leadStep || s.subscribed && s.track == nil || s.loggedUnshown && s.unshown == 0 ||
-			s.mappingIsStale(now) || s.baseIsStale(now) {
+		if s.needsLogging(now) {
 			slots = append(slots, s.propose(now))
 		}
 	}
@@ -110,4 +109,15 @@ func (m *Member) Commit(progress *logpb.Progress) {
 			in.committed = true
 		}
 	}
+}
+
+// needsLogging reports that a successor would go wrong by what the log has of the slot.
+func (s *slot) needsLogging(now time.Duration) bool {
+	numbersOutrun := s.indexes.Stale() || s.outrunsSkip(now) || s.lead() > s.loggedLead+leadStep
+	emptied := s.subscribed && s.track == nil
+	shownSince := s.loggedUnshown && s.unshown == 0
+	if numbersOutrun || emptied || shownSince {
+		return true
+	}
+	return s.mappingIsStale(now) || s.baseIsStale(now)
 }

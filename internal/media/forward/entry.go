@@ -22,7 +22,8 @@ func (s *slot) entry(want, current *layer, now time.Duration) (*layer, *Packet) 
 	// Just after a takeover everybody needs the same keyframe. A short backlog on a thin link is then better than the wait for another.
 	urgent, thin := now-s.member.takenOver() < eagerSpan, s.member.downlink.tight() && !t.still()
 	// A crash fills the publisher's pacer, so a keyframe that has begun may be far from its end.
-	wholeOnly := blank && urgent && !thin && s.recovering(now) && slices.ContainsFunc(t.layers, (*layer).keyframeIsWhole)
+	takesAnyLayer := blank && !thin
+	wholeOnly := takesAnyLayer && urgent && s.recovering(now) && slices.ContainsFunc(t.layers, (*layer).keyframeIsWhole)
 
 	for i := range min(max(s.cap.spatial, want.number)+1, len(t.layers)) {
 		l := t.layers[i]
@@ -34,7 +35,7 @@ func (s *slot) entry(want, current *layer, now time.Duration) (*layer, *Packet) 
 			continue
 		}
 		// Another layer's keyframe that has only just come may be the first of a set.
-		if l == want || l == current || blank && !thin && now-l.keyArrived >= keyframeLive {
+		if l == want || l == current || takesAnyLayer && now-l.keyArrived >= keyframeLive {
 			return l, key
 		}
 	}
@@ -88,7 +89,11 @@ func (m *Member) takenOver() time.Duration {
 // outruns reports that p must wait for the layer that the slot is about to change to. Otherwise
 // a recovering slot would always have passed the keyframe of a layer that comes a little later than its own.
 func (s *slot) outruns(want *layer, p *Packet, now time.Duration) bool {
-	if want.number == p.Layer || !s.recovering(now) || now-p.Captured > maxLayerLag || now-s.keyAt < urgentSpacing && !s.stuck {
+	if want.number == p.Layer || !s.recovering(now) {
+		return false
+	}
+	lagging, justStarted := now-p.Captured > maxLayerLag, now-s.keyAt < urgentSpacing && !s.stuck
+	if lagging || justStarted {
 		return false
 	}
 	newest := want.at(want.next - 1)

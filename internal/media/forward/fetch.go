@@ -285,7 +285,10 @@ func (l *layer) hold(in *inbound, p *Packet, now time.Duration) bool {
 // release passes on the held packets, once they are next or have waited long enough.
 func (in *inbound) release(now time.Duration) {
 	held := in.fetch.held
-	if len(held) == 0 || in.layer == nil || now < in.fetch.heldUntil && held[0].Index > in.layer.next {
+	if len(held) == 0 || in.layer == nil {
+		return
+	}
+	if behindHole := held[0].Index > in.layer.next; behindHole && now < in.fetch.heldUntil {
 		return
 	}
 	in.fetch.held, in.fetch.heldUntil = nil, 0

@@ -28,7 +28,9 @@ func (f Flaws) String() string {
 // noteBFrame takes a packet before its timestamp is repaired. A B slice does harm only if its picture is sent out of order.
 func (l *layer) noteBFrame(p *Packet) {
 	t := &l.timeline
-	if t.index != 0 && p.Index > t.index && int32(p.Timestamp+t.shift.timestamp-t.newest.timestamp) < 0 && l.format.MayReorder(p.Payload) {
+	sentLater := t.index != 0 && p.Index > t.index
+	shownEarlier := int32(p.Timestamp+t.shift.timestamp-t.newest.timestamp) < 0
+	if sentLater && shownEarlier && l.format.MayReorder(p.Payload) {
 		l.track.publisher.quality.Flaws.BFrames = true
 	}
 }

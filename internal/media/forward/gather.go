@@ -24,8 +24,9 @@ type gathering struct {
 // gather reports whether the newest packet of a layer may wait for the rest of its frame.
 func (t *track) gather(l *layer, p *Packet, now time.Duration) bool {
 	g := &t.gathering
-	// Slots switch layers only while a keyframe is fresh.
-	if p.Marker || len(p.Payload) == 0 || p.Index == l.key || t.dirty || len(t.watchers) == 0 || g.packets+1 == maxGatherPackets {
+	endsBatch := p.Marker || len(p.Payload) == 0 || g.packets+1 == maxGatherPackets
+	mayBeSwitchedTo := p.Index == l.key || t.dirty // Slots switch layers only while a keyframe is fresh.
+	if endsBatch || mayBeSwitchedTo || len(t.watchers) == 0 {
 		return false
 	}
 	g.packets++

@@ -265,7 +265,8 @@ func (s *slot) exportState(now time.Duration) *clusterpb.SlotState {
 		state.Allowed = &clusterpb.Quality{Spatial: uint32(s.cap.spatial), Temporal: uint32(s.cap.temporal)}
 	}
 	for i, g := range s.segments {
-		if g.current() && i >= len(s.segments)-maxSegments && (i == len(s.segments)-1 || !g.layer.stale(g.end-1, now)) {
+		recent, last := i >= len(s.segments)-maxSegments, i == len(s.segments)-1
+		if g.current() && recent && (last || !g.layer.stale(g.end-1, now)) {
 			state.Segments = append(state.Segments, &clusterpb.Segment{
 				Track: g.layer.track.info.Id, Layer: uint32(g.layer.number), In: g.in, End: g.end, Out: g.out,
 				TimestampOffset: g.offset, Origin: g.origin, Lag: g.lag, Ceiling: g.ceiling, CeilingFrame: g.ceilingFrame, Capped: g.capped, Unused: uint32(g.unused),
@@ -291,7 +292,8 @@ func (s *slot) importState(state *clusterpb.SlotState) {
 	for _, g := range state.Segments {
 		l := s.member.room.layerOf(g.Track, g.Layer)
 		// The log may also hold a subscription that the old owner never heard of.
-		if l == nil || l.next == 0 || (s.rate == videoRate || s.track != nil) && l.track != s.track {
+		followsOneTrack := s.rate == videoRate || s.track != nil
+		if l == nil || l.next == 0 || followsOneTrack && l.track != s.track {
 			s.stop()
 			return
 		}
@@ -388,7 +390,8 @@ func (l *layer) importState(state *clusterpb.LayerState, now time.Duration) {
 		l.in = t.publisher.sources.find(state.Ssrc)
 	}
 	// Under other keys than the old owner knew, the run cannot go on either.
-	if state == nil || t.publisher != nil && (l.in == nil || !l.in.indexes.Locked()) {
+	lostStream := t.publisher != nil && (l.in == nil || !l.in.indexes.Locked())
+	if state == nil || lostStream {
 		l.restart(l.run + 1)
 		return
 	}

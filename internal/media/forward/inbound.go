@@ -113,7 +113,8 @@ func (in *inbound) review(now time.Duration) bool {
 	in.newest.index = in.indexes.Highest()
 	sets, opening := in.parameterSetsToLog(), in.openingNow(now)
 	advanced := in.newest.index != in.logged.index
-	restChanged := paused != in.paused || stopped && !in.stopped || (paused || stopped) && advanced
+	justStopped, resting := stopped && !in.stopped, paused || stopped
+	restChanged := paused != in.paused || justStopped || resting && advanced
 	strayed := in.woke || correction != 0 || in.newest.index >= in.logged.index+inboundStep || in.outrunsFetch()
 	described := in.labelled && bytes.Equal(sets, in.parameterSets) && opening == in.opening && !in.tally.stale()
 	if described && !restChanged && !strayed {
@@ -130,7 +131,9 @@ func (in *inbound) review(now time.Duration) bool {
 
 // urgent reports that the stream is being forwarded, and that the log would let a successor take replays of it.
 func (in *inbound) urgent() bool {
-	return (in.woke || !in.labelled) && in.layer != nil && !in.rtx && in.indexes.Locked()
+	unlogged := in.woke || !in.labelled
+	forwarded := in.layer != nil && !in.rtx
+	return unlogged && forwarded && in.indexes.Locked()
 }
 
 func (in *inbound) mutedAudio() bool {

@@ -41,7 +41,8 @@ func (l *layer) wantKeyframe(urgent bool, now time.Duration) {
 // requestKeyframe merges all wishes into few requests to a local publisher.
 func (l *layer) requestKeyframe(urgent bool, now time.Duration) {
 	m := l.track.publisher
-	if l.in == nil || !m.live || l.track.muted || l.asks > 0 && m.room.swamped {
+	sending := l.in != nil && m.live && !l.track.muted
+	if !sending || l.asks > 0 && m.room.swamped {
 		return
 	}
 	if now < l.track.overflow.until { // It would be lost too, or lengthen the queue.

@@ -183,8 +183,8 @@ func (l *layer) place(p *Packet) *Packet {
 	}
 	for {
 		entry := &l.cache[p.Index&uint64(len(l.cache)-1)]
-		if entry.Index == 0 || entry.Index == p.Index || len(l.cache) == maxCache ||
-			(p.Captured-entry.Captured).Abs() > history && !l.track.screen() {
+		free := entry.Index == 0 || entry.Index == p.Index
+		if free || len(l.cache) == maxCache || (p.Captured-entry.Captured).Abs() > history && !l.track.screen() {
 			return entry
 		}
 		grown := make([]Packet, 2*len(l.cache))
@@ -213,7 +213,9 @@ func (l *layer) keyframe(playing bool, now time.Duration) *Packet {
 	if key == nil || newest == nil {
 		return nil
 	}
-	if now-l.keyArrived < keyframeLive || !playing && newest.Captured-key.Captured+now-l.heard < keyframeLife || !playing && l.track.still() {
+	live := now-l.keyArrived < keyframeLive
+	recent := newest.Captured-key.Captured+now-l.heard < keyframeLife
+	if live || !playing && (recent || l.track.still()) {
 		return key
 	}
 	return nil

@@ -35,7 +35,8 @@ func (u *uplink) doubtPauses() {
 
 // endsPause reports whether a packet is a stopped stream's first with any media.
 func (in *inbound) endsPause(index uint64, payload []byte) bool {
-	return in.stopped && !in.woke && in.layer != nil && len(payload) > 0 && index > in.logged.index
+	asleep := in.stopped && !in.woke && in.layer != nil
+	return asleep && len(payload) > 0 && index > in.logged.index
 }
 
 // clockStood reports whether such a packet, or an earlier one that was refused, goes on from the logged timestamp.
@@ -92,5 +93,6 @@ func (in *inbound) staysSilent(now time.Duration) bool {
 		return false
 	}
 	t := in.layer.track
-	return t.publisher.transport.Unsignalled || t.publisher.standard() && !t.muted && now-t.heard > inboundSilence
+	silentUnmuted := !t.muted && now-t.heard > inboundSilence
+	return t.publisher.transport.Unsignalled || t.publisher.standard() && silentUnmuted
 }

@@ -212,7 +212,11 @@ func extension(header *rtp.Header, id uint32) []byte {
 
 // continues reports whether p belongs to the layer's present run.
 func (l *layer) continues(in *inbound, p *Packet) bool {
-	return l.next != 0 && in == l.in && p.Index <= l.next+maxHole && !l.endsOutage(p) && (p.Index < l.next || l.fits(p))
+	sameStream := l.next != 0 && in == l.in
+	if !sameStream || p.Index > l.next+maxHole || l.endsOutage(p) {
+		return false
+	}
+	return p.Index < l.next || l.fits(p)
 }
 
 // fits reports whether p is of the run's codec. Padding is of none.

@@ -83,8 +83,9 @@ func (p *Packet) sound() red.Frame { return red.Frame{Timestamp: p.Timestamp, Da
 // must be of the same segment, or it would overlap another talker's.
 func (s *slot) repeats(g *segment, p *Packet, now time.Duration) bool {
 	l := g.layer
-	return s.rate == audioRate && s.member.downlink.needsRedundancy(now) && len(p.Payload) > 0 &&
-		l.spokenIndex+1 == p.Index && l.spokenIndex >= g.in && red.Fits(l.spoken, p.sound())
+	wanted := s.rate == audioRate && s.member.downlink.needsRedundancy(now) && len(p.Payload) > 0
+	hasPrevious := l.spokenIndex+1 == p.Index && l.spokenIndex >= g.in
+	return wanted && hasPrevious && red.Fits(l.spoken, p.sound())
 }
 
 // takesRED reports whether a track's frames may be wrapped for the member. LiveKit's clients

@@ -66,7 +66,8 @@ func (u *uplink) replayed(in *inbound, header *rtp.Header, index uint64, payload
 	}
 	// A retransmission can only fill a hole of this owner's.
 	logged := in != nil && in.unproven && !in.rtx && in.layer != nil
-	unlogged := u.inherited && (in == nil || !in.unproven && !in.indexes.Locked())
+	unheardOf := in == nil || !in.unproven && !in.indexes.Locked()
+	unlogged := u.inherited && unheardOf
 	if !logged && !unlogged {
 		return false
 	}
@@ -114,7 +115,9 @@ func (l *layer) predatesTurn(p *Packet, now time.Duration) bool {
 		return false
 	}
 	due, turned := now-l.in.lateBy(p.Timestamp, now), min(m.connected+m.roundTrip, m.uplink.began)
-	if direct := l.at(l.direct); p.resent && (l.direct == 0 || p.Index < l.direct && (direct == nil || direct.Timestamp != p.Timestamp)) {
+	direct := l.at(l.direct)
+	ofEarlierFrame := p.Index < l.direct && (direct == nil || direct.Timestamp != p.Timestamp)
+	if p.resent && (l.direct == 0 || ofEarlierFrame) {
 		return due < turned+maxEarly
 	}
 	// It has waited in the publisher's pacer, while another layer has gone past it.
@@ -199,7 +202,9 @@ func (in *inbound) correction(now time.Duration) time.Duration {
 		return 0
 	}
 	late := in.lateBy(q.timestamp, q.at)
-	if late < -maxEarly || late > farLate || late > maxLate && now-in.punctual > latePatience || !in.labelled {
+	farOff := late < -maxEarly || late > farLate
+	lateForLong := late > maxLate && now-in.punctual > latePatience
+	if farOff || lateForLong || !in.labelled {
 		in.punctual = now
 		return late
 	}

@@ -74,7 +74,8 @@ func (s *slot) mappingNow(now time.Duration) mapping {
 		return current
 	}
 	// A paced slot may lack frames that the publisher has forgotten. A resumed one skips far ahead if it starts on a keyframe.
-	if m.transport.FrameTrailers || s.resumed || s.thinned || m.downlink.tight() || g.stamp(l.frame) != l.frame+g.offset {
+	paced := s.thinned || m.downlink.tight()
+	if m.transport.FrameTrailers || s.resumed || paced || g.stamp(l.frame) != l.frame+g.offset {
 		return mapping{}
 	}
 	current.layer, current.sequence, current.lossy = uint8(l.number), uint16(g.out-g.in), now < m.downlink.lossiness.until
@@ -130,7 +131,8 @@ func (m *Member) expectResume(logged []*logpb.Slot, now time.Duration) {
 		s := m.slots.all[i]
 		// Each crash moves the floor on by a block. An owner in between may have skipped far ahead of the logged picture ids.
 		first := from.Media.GetFloor()-from.PictureIndex <= uint64(m.room.settings.VideoBlock+m.room.settings.Guard) //mutant:mapping-serves-once
-		s.pending = s.indexes.SSRC() == from.Ssrc && (s.rate == audioRate || first && s.track != nil && s.track.info.Id == s.mapping.track)
+		sameTrack := s.track != nil && s.track.info.Id == s.mapping.track
+		s.pending = s.indexes.SSRC() == from.Ssrc && (s.rate == audioRate || first && sameTrack)
 	}
 	// A talker who stays in her slot stays in its jitter buffer.
 	for place := range speaker.TalkerSlots {
@@ -143,7 +145,15 @@ func (m *Member) expectResume(logged []*logpb.Slot, now time.Duration) {
 // needsKeyframe reports, just after a crash, that a video slot cannot be trusted to resume.
 // A loss that the failed worker had yet to repair would stop it, and it takes a round trip to find out. Only a screen's keyframe is dearer than that.
 func (s *slot) needsKeyframe() bool {
-	return s.cap != noQuality && (!s.pending || s.mapping.lossy && !s.track.screen() || s.stuck || min(s.want, len(s.track.layers)-1) != int(s.mapping.layer))
+	if s.cap == noQuality {
+		return false
+	}
+	if !s.pending || s.stuck {
+		return true
+	}
+	lossyCamera := s.mapping.lossy && !s.track.screen()
+	wantsAnotherLayer := min(s.want, len(s.track.layers)-1) != int(s.mapping.layer)
+	return lossyCamera || wantsAnotherLayer
 }
 
 // resumeVideo opens a pending slot on its old layer once that has a packet. It reports whether the slot
@@ -152,8 +162,10 @@ func (s *slot) resumeVideo(now time.Duration) (waits bool) {
 	t, m, from := s.track, s.member, s.mapping
 	l := t.layers[min(int(from.layer), len(t.layers)-1)]
 	absent := l.next == 0 && t.heard != 0 && now-t.since > 2*layerGrace
-	if now-m.room.started >= t.fetchSpan() || absent || l.next != 0 && !l.origin.continued || l.key != 0 || !s.plays(l) ||
-		m.downlink.tight() || (quality{l.number, allTemporal}).above(s.cap) {
+	tooLate := now-m.room.started >= t.fetchSpan() || absent
+	startedAfresh := l.next != 0 && !l.origin.continued || l.key != 0
+	unfit := !s.plays(l) || m.downlink.tight() || (quality{l.number, allTemporal}).above(s.cap)
+	if tooLate || startedAfresh || unfit {
 		s.pending = false
 		return false
 	}
@@ -234,7 +246,8 @@ func (s *slot) keepOldNumbers(g *segment, p *Packet, now time.Duration) {
 
 // lacks takes a viewer's NACK for an index that the slot has no record of. If the failed worker sent it, resuming may be of no use.
 func (s *slot) lacks(index uint64) {
-	if s.pending || s.resumed && s.open && index < s.segments[0].out {
+	beforeResume := s.resumed && s.open && index < s.segments[0].out
+	if s.pending || beforeResume {
 		s.stuck = true
 		s.track.touch()
 	}

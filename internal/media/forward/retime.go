@@ -117,7 +117,8 @@ func (s *slot) keepTime(g *segment, p *Packet, now time.Duration) bool {
 	captured, limit := s.rate.ticks(p.Captured), s.horizon(now)
 	s.skew = s.rate.between(captured, p.Timestamp+g.offset)
 	early := int32(g.stamp(p.Timestamp)-limit) > 0
-	astray := early || s.skew < -s.maxBehind() || s.skew > maxSkew && s.rate == videoRate
+	videoAhead := s.skew > maxSkew && s.rate == videoRate
+	astray := early || s.skew < -s.maxBehind() || videoAhead
 	catchesUp := s.skew < -maxLeap && s.rate == videoRate && s.rate.between(g.origin, p.Timestamp) >= time.Second
 	if (astray || catchesUp) && g.stamp(p.Timestamp) != s.timestamp {
 		skew := s.skew + catchUpStep

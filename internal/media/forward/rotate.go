@@ -168,7 +168,9 @@ func (s *slot) mustRotate(now time.Duration) bool {
 	} else if s.strandedSince == 0 {
 		s.strandedSince = now
 	}
-	return s.indexes.Frozen() && s.indexes.Low() || s.strandedSince != 0 && now-s.strandedSince > reportPatience
+	spent := s.indexes.Frozen() && s.indexes.Low()
+	stranded := s.strandedSince != 0 && now-s.strandedSince > reportPatience
+	return spent || stranded
 }
 
 // ready reports whether the slot could start on a new SSRC without a wait.

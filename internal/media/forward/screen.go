@@ -78,7 +78,9 @@ func (l *layer) tooLate(p *Packet) bool {
 
 // repeatTail shows the viewer of a still screen where its stream ends. It could not know to ask for the last packets.
 func (s *slot) repeatTail(now time.Duration) {
-	if idle := now - s.stamped; s.watching() && s.track.screen() && s.playing() != nil && idle > tailWait && idle < tailSpan {
+	idle := now - s.stamped
+	playsScreen := s.watching() && s.track.screen() && s.playing() != nil
+	if playsScreen && idle > tailWait && idle < tailSpan {
 		s.resend(uint16(s.indexes.Media().Next()-1), now)
 	}
 }
@@ -119,7 +121,9 @@ func (s *slot) doubleEdges(l *layer, p *Packet, now time.Duration) {
 		return
 	}
 	lossy := s.member.downlink.needsRedundancy(now) || s.resumed && s.wasLossy
-	if edge := p.Marker && p.Index+1 == l.next || s.resumed && s.packets == 1; edge && lossy {
+	endsNewestFrame := p.Marker && p.Index+1 == l.next
+	firstResumed := s.resumed && s.packets == 1
+	if lossy && (endsNewestFrame || firstResumed) {
 		s.resend(uint16(s.indexes.Media().Next()-1), now)
 	}
 }
@@ -160,7 +164,8 @@ func (pc *pacer) owes() bool { return len(pc.owed) > 0 }
 func (pc *pacer) repay(now time.Duration) {
 	for left := repairStep; pc.owes(); pc.owed, left = pc.owed[1:], left-1 {
 		r := pc.owed[0]
-		if left == 0 || r.slot.watching() && !r.slot.unexpected && !pc.member.responder.repair(r.slot, r.sequence, now) {
+		wanted := r.slot.watching() && !r.slot.unexpected
+		if left == 0 || wanted && !pc.member.responder.repair(r.slot, r.sequence, now) {
 			pc.member.wake(now)
 			return
 		}

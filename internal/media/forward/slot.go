@@ -124,7 +124,8 @@ func (s *slot) pump(now time.Duration) {
 	t, m := s.track, s.member
 	// Just after a takeover, a keyframe is fetched for those still on their way.
 	ready, awaited := m.live && !s.awaitsConfirmation(now), now-m.room.started < time.Second
-	if t.muted || s.cap == noQuality || !ready && !awaited || s.indexes.Media().Spent() {
+	switchedOff := t.muted || s.cap == noQuality
+	if switchedOff || !ready && !awaited || s.indexes.Media().Spent() {
 		return
 	}
 	if s.pending && s.resumeVideo(now) {
@@ -185,7 +186,8 @@ func (s *slot) catchUp(l, want *layer, before, now time.Duration) {
 	for i := s.seen; s.open && i < l.next; i++ {
 		if p := l.at(i); p != nil {
 			// A slot that is about to switch layers cannot go on later.
-			if p.Captured >= before || *left <= 0 && before == forever || s.outruns(want, p, now) || s.member.pacer.hold(s, p, now) {
+			mustStop := p.Captured >= before || *left <= 0 && before == forever
+			if mustStop || s.outruns(want, p, now) || s.member.pacer.hold(s, p, now) {
 				return
 			}
 			*left--

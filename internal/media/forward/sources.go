@@ -57,8 +57,10 @@ func (all *sources) bind(in *inbound) {
 			}
 		}
 	}
-	if l := in.layer; l != nil && !in.rtx && (l.in == nil || l.next == 0 && in.newest.at > l.in.newest.at) {
-		l.in = in
+	if l := in.layer; l != nil && !in.rtx {
+		if vacant := l.in == nil || l.next == 0 && in.newest.at > l.in.newest.at; vacant {
+			l.in = in
+		}
 	}
 }
 
@@ -115,7 +117,7 @@ func (all *sources) readLabels(in *inbound, header *rtp.Header) {
 	if repaired := extension(header, t.RepairedRidExtension); rtx && len(repaired) > 0 {
 		rid = repaired
 	}
-	if len(mid) > 0 && len(mid) <= media.MaxLabel && len(rid) <= media.MaxLabel && utf8.Valid(mid) && utf8.Valid(rid) {
+	if len(mid) > 0 && isLabel(mid) && isLabel(rid) {
 		all.label(in, string(mid), string(rid), rtx)
 	}
 }
@@ -128,3 +130,5 @@ func (m *Member) SendsVideo(datagram []byte) bool {
 	in := m.sources.find(binary.BigEndian.Uint32(datagram[8:]))
 	return in != nil && in.layer != nil && !in.layer.track.audio()
 }
+
+func isLabel(text []byte) bool { return len(text) <= media.MaxLabel && utf8.Valid(text) }

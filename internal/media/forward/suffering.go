@@ -74,7 +74,8 @@ func (r *Room) Suffering(now time.Duration) (people, measured int) {
 			continue
 		}
 		measured++
-		if receives && (s.lossy || s.queued || now-s.overloaded < sufferingMemory) || s.inbound.lossy {
+		poorDownlink := s.lossy || s.queued || now-s.overloaded < sufferingMemory
+		if receives && poorDownlink || s.inbound.lossy {
 			people++
 		}
 	}

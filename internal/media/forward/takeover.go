@@ -57,7 +57,8 @@ func (pr *prober) probe(now time.Duration) {
 func (s *slot) showJump(again bool, now time.Duration) {
 	// Until it sees the jump, a viewer goes on asking for what the failed worker left unrepaired, which a slot that may resume must hear.
 	mayResume := s.pending && s.rate == videoRate
-	if (again || !s.jumpShown) && s.member.live && !mayResume && s.playing() == nil && s.indexes.Media().Jumped() {
+	due := (again || !s.jumpShown) && !mayResume
+	if due && s.member.live && s.playing() == nil && s.indexes.Media().Jumped() {
 		s.jumpShown = s.pad(false, probePadding, now)
 	}
 }

@@ -102,11 +102,15 @@ func (t *timeline) extend(p *Packet, rate clockRate, indexes uint64, now time.Du
 	shift, elapsed := t.shift, now-t.at
 	// Frames closer than squeeze would be stamped alike by a slot that catches up. Most
 	// come within a second, which spares them the division.
-	if ticks <= 0 || ticks < squeeze && rate == videoRate || int64(ticks) > int64(rate)*1000 && rate.between(t.newest.timestamp, id.timestamp) > elapsed+maxSkew {
+	tooClose := ticks <= 0 || ticks < squeeze && rate == videoRate
+	leaps := int64(ticks) > int64(rate)*1000 && rate.between(t.newest.timestamp, id.timestamp) > elapsed+maxSkew
+	if tooClose || leaps {
 		id.timestamp = t.newest.timestamp + rate.ticks(guessInterval(p, rate, indexes, elapsed))
 		shift.timestamp = id.timestamp - p.Timestamp
 	}
-	if step := (id.picture - t.newest.picture) & codec.PictureMask; t.numbered && p.info.Numbered() && (step == 0 || uint64(step) > p.Index-t.index) {
+	step := (id.picture - t.newest.picture) & codec.PictureMask
+	implausible := step == 0 || uint64(step) > p.Index-t.index
+	if t.numbered && p.info.Numbered() && implausible {
 		// A 7-bit id that wrapped is right in its low bits.
 		step &= 0x7f
 		if step == 0 || uint64(step) > p.Index-t.index {
@@ -188,7 +192,8 @@ func (t *timeline) insert(p *Packet, before, after neighbour) {
 	span := after.timestamp - before.timestamp
 	fits := func(timestamp uint32) bool {
 		since := timestamp - before.timestamp
-		return since <= span && (since > 0 || !before.ends) && (since < span || !p.endsFrame())
+		extendsEndedFrame, endsNextFrame := since == 0 && before.ends, since == span && p.endsFrame()
+		return since <= span && !extendsEndedFrame && !endsNextFrame
 	}
 	shift, id := t.shift, after.frameID
 	if !fits(p.Timestamp + shift.timestamp) {

@@ -202,7 +202,8 @@ func (t *track) talk(l *layer, p *Packet, now time.Duration) bool {
 	for batch := range slices.Chunk(t.room.members, prefetchBatch) {
 		prefetchTalkerSlot(batch, talkerSlot)
 		for _, m := range batch {
-			if m.live && m.listens && m.id != t.info.Participant && (len(t.watchers) == 0 || !m.slots.pins(t)) && m.mayHear(t) {
+			listener := m.live && m.listens && m.id != t.info.Participant
+			if listener && (len(t.watchers) == 0 || !m.slots.pins(t)) && m.mayHear(t) {
 				m.slots.talker(talkerSlot).play(l, p, now)
 			}
 		}
