@@ -145,14 +145,8 @@ func TestRejoiningWithoutAGoodbyeLeavesOneParticipant(t *testing.T) {
 		}
 		previous.resume(l.url).closed(signalpb.Error_CODE_GONE)
 	}
-	if testing.Short() {
-		return
-	}
-	for end := time.Now().Add(33 * time.Second); time.Now().Before(end); time.Sleep(time.Second) {
-		c.quiet()
-	}
 	if len(c.events) > 0 || c.publish() == 0 {
-		t.Errorf("the old sessions' timeouts brought %v", c.events)
+		t.Errorf("the old sessions' ends brought %v", c.events)
 	}
 }
 

@@ -275,3 +275,18 @@ func TestWhatTheAppSetOutlastsAReload(t *testing.T) {
 		expect(t, "in the next meeting", shown(d.join(pass)), "map[badge:staff role:host]")
 	})
 }
+
+func TestTheTimeoutsOfReplacedSessionsPutNobodyOut(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		ada := d.join(d.pass("ada"))
+		for range 100 {
+			ada.hangUp()
+			ada = d.join(d.pass("ada"))
+			expect(t, "the people in the room", len(ada.attached.GetRoster().GetParticipants()), 1)
+		}
+		seen := len(ada.events)
+		d.timeOut()
+		expect(t, "the events that the old sessions' timeouts brought", len(ada.events)-seen, 0)
+		expect(t, "her next request", ada.ask(`message {topic: "still here"}`), 0)
+	})
+}
