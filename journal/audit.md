@@ -170,3 +170,7 @@ We kept those apart from the simulator's scenarios. A play reacts within millise
 Three things changed in the run itself. On loopback all nodes now share 127.0.0.1, where each had an address of its own. Commands such as `lantern init` run on the clients' host. A store node learns its id from `lantern init` and its disk, and no longer from `--id`.
 
 The audit also takes the simulator's controls. A core's standstill makes a missed limit doubtful, as the clients' own lag did already. Unlike the simulator, the audit never passes on such a discount: the run is void.
+
+**The crowds remain two.** They have in common only a person who joins and a camera that sends, which is about 360 of the audit's 1,770 lines. The rest is scripted meetings, failing lines, the app's server and the tapes, which the simulator has no use for.
+To share those 360, the simulator's people would need mutes, private messages, moderators, vanishings and stragglers, and a hook at each place where they report to its checker. Their frames would also come from that checker's package, so the two judges would share a payload, and with it a blind spot.
+We judged that to add as much code as it removes, and did not build it. A client for another protocol is written once, as a package that both crowds drive.
