@@ -23,7 +23,14 @@ func (i *ice) detours(now time.Duration) (addresses []netip.AddrPort) {
 	ownNetworkWorks := c.signal.conn == nil || i.overtaken()
 	// A worker that has lost all of its clients is replaced before that, and detours would only be in the way.
 	lost := now-i.asking >= probeAfter && t.fallback.pathLost(i, now)
-	if hasRelay || !ownNetworkWorks || !t.standby.paired || !lost {
+	if hasRelay || !ownNetworkWorks || !lost {
+		return addresses
+	}
+	if t.cipher == nil && !t.standby.wantedForDetour {
+		t.standby.wantedForDetour = true
+		t.standby.restart(now)
+	}
+	if !t.standby.paired {
 		return addresses
 	}
 	for _, to := range t.standby.candidates {

@@ -49,6 +49,9 @@ type ice struct {
 	// trips are the last two round trips. One stall of the worker raises rtt for many checks, but not the lesser of these.
 	trips [2]time.Duration
 
+	// unconfirmed are the SSRCs of a posted route, which each check then confirms.
+	unconfirmed []byte
+
 	outstanding []check
 	tries       int
 	asking      time.Duration // since when an answer has been wanted, or 0
@@ -188,6 +191,9 @@ func (i *ice) sendCheck(to netip.AddrPort, nominate bool, now time.Duration) {
 	}
 	if !i.direct(to) {
 		setters = append(setters, stun.RawAttribute{Type: wire.AttrDetour, Value: binary.BigEndian.AppendUint64(nil, i.epoch)})
+	}
+	if i.unconfirmed != nil {
+		setters = append(setters, stun.RawAttribute{Type: wire.AttrSSRCs, Value: i.unconfirmed})
 	}
 	m, err := buildSTUN(append(setters, i.password, stun.Fingerprint)...)
 	if err != nil {

@@ -158,6 +158,13 @@ func (r *receiver) receive(d []byte, now time.Duration) (*slot, bool) {
 	if len(header.CSRC) > 2 {
 		r.packet.tag = media.Tag(header.CSRC[2])
 	}
+	if !s.video && r.packet.Track == 0 && len(r.packet.Payload) > 0 {
+		s.seen.add(index)
+		if index+1 == in.replay.next { // An overtaken one is out of date.
+			r.t.followPosted(r.packet.Payload, now)
+		}
+		r.packet.Payload = nil
+	}
 	var to *slot
 	r.recovered.Recovered = false
 	if s.video && r.unwrapVideo(s, header, now) || !s.video && r.unwrapAudio(s, header.PayloadType) {

@@ -35,6 +35,8 @@ type standby struct {
 	generation uint32
 	// paired says that a check of the standby's has reached the present socket.
 	paired bool
+	// wantedForDetour says that the handshake cannot reach the owner.
+	wantedForDetour bool
 	// nominated is the epoch of the last nomination.
 	nominated uint64
 
@@ -56,7 +58,7 @@ func (s *standby) follow(route *signalpb.Route, now time.Duration) {
 // restart makes a new pair, in place of any that the standby has. Without keys, a nomination would be of no use.
 func (s *standby) restart(now time.Duration) {
 	s.paired = false
-	if s.route == nil || s.t.cipher == nil {
+	if s.route == nil || s.t.cipher == nil && !s.wantedForDetour {
 		return
 	}
 	s.generation++
@@ -82,7 +84,7 @@ func (s *standby) tick(now time.Duration) {
 	}
 	worker, own := wire.Credentials{Ufrag: s.route.IceUfrag, Password: s.route.IcePassword}, wire.Credentials{Ufrag: ownUfrag, Password: s.password}
 	m, err := buildSTUN(
-		stun.BindingRequest, stun.TransactionID, stun.NewUsername(wire.ControlledUfrag(worker, own, s.generation)+":"+ownUfrag), ownPriority,
+		stun.BindingRequest, stun.TransactionID, stun.NewUsername(wire.ControlledUfrag(worker, own, wire.Suffix{Generation: s.generation})+":"+ownUfrag), ownPriority,
 		stun.RawAttribute{Type: stun.AttrICEControlled, Value: make([]byte, 8)}, stun.NewShortTermIntegrity(worker.Password), stun.Fingerprint,
 	)
 	if err != nil {

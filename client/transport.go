@@ -88,7 +88,7 @@ func (c *Client) newTransport(overTCP bool) *transport {
 		OpusPayloadType: opusType, RedPayloadType: redType, Vp8PayloadType: vp8Type, Vp8RtxPayloadType: vp8RTXType,
 		MidExtension: midExtension, RidExtension: ridExtension, RepairedRidExtension: repairedRIDExtension,
 		AudioLevelExtension: audioLevelExtension, TransportSequenceExtension: sequenceExtension, ResumesMedia: true,
-		Encryption: c.encryption.kind(), FollowsMoves: true, ReportsFreezes: !c.cfg.SkipRoster,
+		Encryption: c.encryption.kind(), FollowsMoves: true, RoutesInMedia: true, ReportsFreezes: !c.cfg.SkipRoster,
 	}
 	if c.cfg.VP9 {
 		t.description.Vp9PayloadType, t.description.Vp9RtxPayloadType = vp9Type, vp9RTXType
@@ -196,6 +196,7 @@ func (t *transport) follow(epoch uint64, route *signalpb.Route, seamless bool, n
 		t.ice.probe.probed(&t.ice, now)
 	}
 	t.receiver.expect(route.Ssrcs, route.AddedSlots...)
+	t.ice.unconfirmed = nil
 	if route.Confirm {
 		c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Confirm{Confirm: &signalpb.Confirm{Ssrcs: route.Ssrcs}}})
 	}

@@ -48,6 +48,8 @@ type Config struct {
 	// Relays may be 0. Those of one host share an address. With RelayOnly, clients are told of no other.
 	Relays    int
 	RelayOnly bool
+	// RelaysApart has each relay listen to workers on a loopback address of its own, as if machines shared a floating IP. It needs Linux.
+	RelaysApart bool
 	// Recorders may be 0. Unless Args names another storage, they write to the folder that Recordings returns.
 	Recorders int
 	// Binary is the lantern command; by default, the running one.

@@ -18,6 +18,9 @@ func (c *Cluster) shareRelayAddress(p *Process, free netip.AddrPort) {
 	if i := slices.IndexFunc(c.processes, func(other *Process) bool { return other.Role == Relay && other.Host == p.Host }); i >= 0 {
 		p.Media = c.processes[i].Media
 	}
+	if c.cfg.RelaysApart {
+		p.Listen = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 1, byte(len(c.processes))}), p.Listen.Port())
+	}
 }
 
 func (c *Cluster) relaySecretFile() string { return filepath.Join(c.private(), "relay.secret") }

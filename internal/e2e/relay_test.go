@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/sim/standstill"
+	"github.com/lanternwork/lantern/token"
 )
 
 // startRelayedCall has two relays on one port, and no other way to the workers.
@@ -193,6 +194,40 @@ func TestAViewerThatSendsNothingOutlastsItsRelay(t *testing.T) {
 	}
 	p.flows()
 	keptTheirKeys(t, p.ada, p.bob)
+}
+
+func TestAViewerThatSendsNothingOutlastsItsRelaysMachine(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux shares a port between relays")
+	}
+	for _, withWorker := range []bool{false, true} {
+		t.Run(fmt.Sprint("with its worker ", withWorker), func(t *testing.T) {
+			c := startCallIn(t, cluster.Config{Gateways: 1, Workers: 2, Relays: 2, RelayOnly: true, RelaysApart: true})
+			relay, other := c.Process("r1"), c.Process("r2")
+			c.check(other.Drain())
+			receive(t, other.Exited())
+			p := c.pair(func(cfg *client.Config, _ *token.Claims) { cfg.UDPOnly = true })
+			// The other relay then hears of bob only from his worker.
+			p.bob.wire.filter(nil, dropping(func(datagram) bool { return true }))
+			c.revive(other)
+			c.check(relay.Kill())
+			if withWorker {
+				c.check(p.bob.owner().Kill())
+			}
+			receive(t, relay.Exited())
+			killed, machine, before := time.Now(), standstill.Watch(t), p.bob.framesPlayed()
+			c.awaitWithin(recovery, func() error {
+				if p.bob.framesPlayed() < before+10 {
+					return errors.New("bob is dark")
+				}
+				return nil
+			})
+			if took := time.Since(killed); took > 2*time.Second && len(longStops(machine)) == 0 {
+				t.Errorf("bob was dark for %v", took)
+			}
+			keptTheirKeys(t, p.ada, p.bob)
+		})
+	}
 }
 
 // The frozen relay has copies of the crashed one's sockets, which keep their share of the port.

@@ -86,7 +86,8 @@ func (w *Worker) Ailing() bool { return w.ailing.Holds() }
 
 // InReach reports whether the store, gateways and clients all get through to a worker, by what they say now.
 func (w *Worker) InReach() bool {
-	return !w.Suspect() && !w.Heartbeat.GetUnreached() && !w.Heartbeat.GetNeverLinked() && !w.outOfReach
+	unlinked := w.Heartbeat.GetNeverLinked() && !w.monitor.NoGateways()
+	return !w.Suspect() && !w.Heartbeat.GetUnreached() && !unlinked && !w.outOfReach
 }
 
 // Reachable also heeds what they have said lately, since nobody complains of a worker that has lost its rooms.

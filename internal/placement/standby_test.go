@@ -300,6 +300,23 @@ func TestWithNoGatewayRoomsKeepTheStandbysThatTheirClientsKnow(t *testing.T) {
 	f.expectStandbys(0)
 }
 
+// No gateway can have linked to it, and clients learn of it from their owner.
+func TestWithNoGatewayAWorkerThatHasJustStartedStandsBy(t *testing.T) {
+	f := newFleet(t, 2)
+	f.populate(1, 5)
+	f.run(5 * time.Second)
+	f.gateways = 0
+	f.kill(f.standbys["room-0"].member)
+	f.run(2 * time.Second)
+	f.add(func(*clusterpb.Hello) {})
+	fresh := f.members[len(f.members)-1]
+	fresh.neverLinked = true
+	f.run(2 * time.Second)
+	if f.standbys["room-0"].member != fresh {
+		t.Error("the room has no standby")
+	}
+}
+
 func TestWithNoGatewayAStandbyOutlastsItsStall(t *testing.T) {
 	f := newFleet(t, 4)
 	f.populate(1, 5)

@@ -196,7 +196,9 @@ func (l *loop) fromClients() int {
 	for i := range datagrams {
 		d := &datagrams[i]
 		from := tunnel.Client{Address: d.From}
-		if check, authentic := r.table.Verify(d.Data, &l.scratch); authentic && !r.table.Admitted(from, check) && !l.admit(from, check) {
+		if search, ok := tunnel.ParseSearch(d.Data); ok {
+			l.answerSearch(search, d.To)
+		} else if check, authentic := r.table.Verify(d.Data, &l.scratch); authentic && !r.table.Admitted(from, check) && !l.admit(from, check) {
 			l.counts.noFlow++
 		} else if id, owner, ok := r.table.Up(from, d.To, l.now); ok {
 			l.workers.Queue(owner, append(tunnel.Header{Flow: id, Client: from}.Append(l.workers.Buffer()), fitted(d.Data)...))
@@ -208,6 +210,16 @@ func (l *loop) fromClients() int {
 	}
 	l.workers.Flush()
 	return len(datagrams)
+}
+
+func (l *loop) answerSearch(search tunnel.Search, local netip.Addr) {
+	r := l.relay
+	if l.now < time.Duration(r.settled.Load()) {
+		return
+	}
+	if answer, owner, ok := r.table.Found(search, local, l.now); ok {
+		l.workers.Queue(owner, answer.Append(l.workers.Buffer()))
+	}
 }
 
 // fitted returns a client's packet, or its stub if it is too large, so that the owner can say what is wrong.

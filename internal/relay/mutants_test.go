@@ -26,6 +26,8 @@ var mutants = []struct {
 	{"a stopping relay goes on sending", "TestAnUpgradeLosesNoPacketAndNeverClosesThePort", mutate.Skip("relay-hand-over")},
 	{"sockets are emptied before a switch", "TestADrainedOwnersLastPacketsGoOutBeforeTheSwitch", mutate.False("relay-catch-up")},
 	{"a successor uses its predecessor's relay", "TestOnlyTheRelayThatTheOldOwnerUsedAnswersItsSuccessor", mutate.True("relay-same-port")},
+	{"a search knows the flow's id", "TestASearchIsAnsweredOnlyForTheNewestOwner", mutate.False("relay-search")},
+	{"a worker that has lost the store does not search", "TestOnlyARelayOfTheSameMachineStandsInForASilentOne", mutate.True("search-in-touch")},
 	{"a new relay listens first", "TestANewRelayHearsEveryOwnerBeforeItSends", mutate.Value("relay-settle", "time.After(0)")},
 	{"so does one that has stalled", "TestARelayThatHasStalledListensBeforeItSends", mutate.Skip("relay-stall")},
 }

@@ -140,7 +140,7 @@ func (p *pool) ownerWith(t testing.TB, key tunnel.Key, transport ice.ID, epoch u
 		relays.Relays = append(relays.Relays, cfg.Listen.String())
 	}
 	announcer := announce.New(announce.Config{Pools: []announce.Pool{relays}, Key: key})
-	o := &owner{conn: listen(t), flow: announcer.NewFlow(transport, []string{"an older one", password}, epoch, epoch > 1)}
+	o := &owner{conn: listen(t), flow: announcer.NewFlow(transport, []string{"an older one", password}, epoch, epoch > 1, func() bool { return false })}
 	go announcer.Run(t.Context(), func(to netip.AddrPort, datagram []byte) {
 		if to != p.unreachable {
 			_, _ = o.conn.WriteToUDPAddrPort(datagram, to)

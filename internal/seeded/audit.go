@@ -123,7 +123,8 @@ func (t *simTransport) play(p *simPacket) {
 	s.highest, s.news = max(s.highest, p.index), true
 
 	epoch := c.mark&^(1<<32-1) | uint64(p.CSRC[0])
-	if !p.Padding {
+	posted := !p.Padding && p.CSRC[1] == 0
+	if !p.Padding && !posted {
 		t.frames[[2]uint32(p.mark())]++
 	}
 	if epoch < c.mark {
@@ -131,7 +132,10 @@ func (t *simTransport) play(p *simPacket) {
 		return
 	}
 	c.mark = epoch
-	if p.Padding {
+	if posted && newest {
+		t.followPosted(p.payload)
+	}
+	if p.Padding || posted {
 		return
 	}
 	if p.PayloadType == rtxType {

@@ -184,6 +184,8 @@ var mutants = []mutant{
 	{"a late Assign does not set the clock", TestAnAssignWaitsOutAStallWhileTheOldOwnerStillSends, "P5", edits{mutate.Zero("store-time")}},
 
 	// Standbys.
+	{"somebody with no signalling is sent her route in the media", TestSomebodyWithoutSignallingKeepsTheirMediaPastADrainsDeadline, "P6", edits{mutate.False("post-routes")}},
+	{"a check confirms new SSRCs", TestSomebodyWithoutSignallingKeepsTheirMediaThroughALongOutage, "P7", edits{mutate.Skip("confirm-by-check")}},
 	{"a nomination names the slots that have rolled", TestRolledSlotsReturnThroughTheStandbyWithNoGateway, "P6", edits{mutate.Skip("nominate-rolled")}},
 	{"a standby nominates after its claim", TestMediaReturnsThroughTheStandbyWithNoGateway, "P6", edits{mutate.Skip("nominate")}},
 	{"the epoch orders nominations", TestMediaReturnsThroughTheStandbyWithNoGateway, "P3|P6", edits{mutate.Zero("nomination-rank")}},

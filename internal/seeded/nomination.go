@@ -36,6 +36,8 @@ type controlledICE struct {
 	restartAt time.Duration
 	// confirms has it take rolled SSRCs from a nomination, as the Go client does and no browser can.
 	confirms bool
+	// confirmation is that of the last posted route which asked for one.
+	confirmation string
 }
 
 type checkedPair struct {
@@ -92,7 +94,7 @@ func (a *controlledICE) check(p *checkedPair) {
 	p.checked = a.t.c.w.Now
 	delete(a.t.c.w.sockets[p.worker].of.left, a.t) // A worker that has woken may send to a client that it hears from afresh.
 	a.t.send(p.worker, orPanic(stun.Build(stun.BindingRequest, stun.NewTransactionIDSetter([stun.TransactionIDSize]byte{}),
-		stun.NewUsername(ice.ControlledUfrag(a.workers, a.own, a.generation)+":"+a.own.Ufrag), stun.NewShortTermIntegrity(a.workers.Password))).Raw)
+		stun.NewUsername(ice.ControlledUfrag(a.workers, a.own, ice.Suffix{Generation: a.generation, Confirmation: a.confirmation})+":"+a.own.Ufrag), stun.NewShortTermIntegrity(a.workers.Password))).Raw)
 }
 
 func (a *controlledICE) receive(from netip.AddrPort, m *stun.Message) {

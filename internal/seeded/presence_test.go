@@ -105,9 +105,8 @@ func TestSomebodyWithoutSignallingKeepsTheirPlacePastADrainsDeadline(t *testing.
 	})
 }
 
-// She cannot learn the new route, and the old worker must stop at some time.
+// The old worker must stop at some time, so she learns the new route through it.
 func TestSomebodyWithoutSignallingKeepsTheirMediaPastADrainsDeadline(t *testing.T) {
-	knownbug.Expect(t, "P6 broken: the media of a/1 has stopped")
 	alone(t, func(_ *World, r *Room) {
 		r.Clients[0].Disconnect(away)
 		r.flows(5 * second)
@@ -118,7 +117,6 @@ func TestSomebodyWithoutSignallingKeepsTheirMediaPastADrainsDeadline(t *testing.
 
 // A new SSRC must be known to the log or to her before it is used.
 func TestSomebodyWithoutSignallingKeepsTheirMediaThroughALongOutage(t *testing.T) {
-	knownbug.Expect(t, "P7 broken: a/1 has had nothing of track")
 	alone(t, func(w *World, r *Room) {
 		r.Clients[0].Disconnect(2 * away)
 		w.Store.Depose(2 * away)

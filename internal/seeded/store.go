@@ -317,6 +317,7 @@ func (c *simShards) Home() int                        { return 0 }
 func (c *simShards) Linked(int) bool                  { return true }
 func (c *simShards) Chain(string) []int               { return []int{0} }
 func (c *simShards) Send(_ int, m *clusterpb.ToStore) { c.leader.Send(m) }
+func (c *simShards) InDoubt(int) bool                 { return c.store.w.Now-c.heardLeader >= 450*ms }
 func (c *simShards) Available(int) bool {
 	return c.leader != nil && c.store.w.Now-c.heardLeader < 750*ms
 }

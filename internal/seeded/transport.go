@@ -12,9 +12,11 @@ import (
 	"github.com/pion/rtp"
 	"github.com/pion/srtp/v3"
 	"github.com/pion/stun/v4"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/handshake"
+	"github.com/lanternwork/lantern/internal/media/ice"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/udp"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -120,7 +122,7 @@ func newTransport(c *Client, counter uint64) *simTransport {
 	}
 	t.description = &signalpb.Transport{
 		Fingerprint: t.keys[:32], VideoSlots: 2, OpusPayloadType: opusType, Vp8PayloadType: vp8Type, Vp8RtxPayloadType: rtxType,
-		MidExtension: midID, AudioLevelExtension: levelID, TransportSequenceExtension: sequenceID, ReportsFreezes: true,
+		MidExtension: midID, AudioLevelExtension: levelID, TransportSequenceExtension: sequenceID, ReportsFreezes: true, RoutesInMedia: true,
 	}
 	t.seal = orPanic(srtp.CreateContext(t.keys[:16], t.keys[32:44], srtp.ProtectionProfileAeadAes128Gcm))
 	t.audit = newAudit(&t.keys)
@@ -185,16 +187,38 @@ func (t *simTransport) follow(route *signalpb.Route, seamless bool) {
 	}
 }
 
+// followPosted takes a route that came in the media.
+func (t *simTransport) followPosted(payload []byte) {
+	var m signalpb.ServerMessage
+	t.c.w.Require(proto.Unmarshal(payload, &m) == nil && m.GetRoute() != nil, "P6", "%s is posted something other than a route", t.c.name)
+	if t.c.attachment != 0 || t.route == nil {
+		return
+	}
+	t.c.w.Seen[postedRoutes]++
+	route := m.GetRoute()
+	t.follow(route, len(route.Succession) == 0)
+	switch {
+	case !route.Confirm:
+	case t.controlled != nil:
+		t.controlled.confirmation = ice.Confirmation(route.Ssrcs)
+		t.controlled.restart()
+	default:
+		t.check(stun.RawAttribute{Type: ice.AttrSSRCs, Value: orPanic(binary.Append(nil, binary.BigEndian, route.Ssrcs))})
+	}
+}
+
+const postedRoutes = "routes that came in the media"
+
 func (t *simTransport) send(to netip.AddrPort, datagram []byte) {
 	if w := t.c.w; w.sockets[to].of != t.cutOffFrom && !t.silent {
 		w.datagram(func() { w.sockets[to].arrive(udp.Datagram{Data: datagram, From: t.address}) })
 	}
 }
 
-func (t *simTransport) check() {
+func (t *simTransport) check(attributes ...stun.Setter) {
 	t.checked = t.c.w.Now
-	t.send(t.checking, orPanic(stun.Build(stun.BindingRequest, stun.NewTransactionIDSetter([stun.TransactionIDSize]byte{}),
-		stun.NewUsername(t.route.IceUfrag+":sim"), stun.NewShortTermIntegrity(t.route.IcePassword))).Raw)
+	start := []stun.Setter{stun.BindingRequest, stun.NewTransactionIDSetter([stun.TransactionIDSize]byte{}), stun.NewUsername(t.route.IceUfrag + ":sim")}
+	t.send(t.checking, orPanic(stun.Build(append(append(start, attributes...), stun.NewShortTermIntegrity(t.route.IcePassword))...)).Raw)
 }
 
 func (t *simTransport) tick() {

@@ -21,8 +21,7 @@ We stopped one standby for 75 ms around the kill, as a busy machine might. Media
 
 **Cost.** With no gateway, a standby that dies together with its owner holds the room until its own verdict. That delays clients behind a relay, who could have gone anywhere, by up to half a second.
 
-**Still open.** One person who has lost every gateway, while others run, cannot be told of a later standby or of a new SSRC. A browser takes a new address only from its page, and the page hears only by signalling.
-Telling it by way of the media path would need a data channel to each worker. [Bug 1066](1066-media-that-stops-in-an-outage.md) has the part about SSRCs.
+**Later,** owners began to send [routes in the media](../routes-in-the-media.md), which tell somebody with no gateway of a later standby or a new SSRC.
 
 ## Viewers with no video for up to 71 s
 

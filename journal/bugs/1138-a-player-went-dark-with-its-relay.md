@@ -19,9 +19,21 @@ A relay answers only the newest owner, and only once it may send. A relay that h
 
 **Cost.** Five small datagrams a second each way for a silent client. A relay of the last release answers no ping, and counts each as a refused packet, on which no alert fires.
 
-**Left.** When a whole machine is lost, a player still waits for its own next packet. So it does if its worker and its relay die within half a second.
-
 **Tests.** `TestAViewerThatSendsNothingOutlastsItsRelay` failed before. `TestOnlyARelayOfTheSameMachineStandsInForASilentOne` has the rule.
+
+## A lost machine
+
+That fix left a player dark if no relay remained on the machine, or if its worker died too. Letting any relay stand in had two faults, and each now has an answer.
+
+- **Which relay has the address?** The worker asks the address itself. After 600 ms of silence it sends a search to the pool's public address, and whichever relay gets that answers. The relay also learns which local address to send from.
+  The search names the transport and a digest of the flow's id, since it may cross the internet. So a successor needs no address from the log.
+- **Is the worker still the owner?** It searches only if it has heard its shard's leader in the last 450 ms, and so since the silence began.
+
+We also weighed a STUN request to the player, whose answer would reach the right relay. That needs the player's ICE password, which the log lacks.
+
+**Left.** In a store outage, or where workers cannot reach the public address, a player waits for its own next packet as before. No real floating IP or balancer was tried.
+
+**Test.** `TestAViewerThatSendsNothingOutlastsItsRelaysMachine` failed before, with and without the worker's crash.
 
 ## A frozen relay
 

@@ -18,9 +18,17 @@ It also sends one more check when the probe's `Route` comes, since a worker that
 A browser that only talks took 2.4 s from the worker's last report to know that both ways were lost. It already asks for a probe after 1.2 s, so the second one now follows at 1.5 s, and it knows at 1.8 s.
 The new connection comes on top of that, so a loss just after a report can still cost a little over 2 s.
 
-**Left.** A browser whose uplink alone is blocked takes about 5 s, and has a marked test in `media.test.ts`. The room's word takes 1.5 s by itself, so no shorter wait in the SDK would meet 2 s.
-The lone talker has a marked test there too. With a round trip of 80 ms, she has not asked for a relay after 1.6 s, which leaves too little time to connect.
-Somebody who only watches loses nothing until the worker stops sending.
+**A third fix,** for browsers. The room's word took 1.5 s by itself, so no shorter wait in the SDK could meet 2 s, and a lone talker's verdict rested on reports that come once a second.
+The worker sees within a few packets that her stream has broken off, and only the page knows that it is still sending. So the worker now warns her by signalling, after each half second of silence.
+At the second warning, if ten packets have gone out since the first, the page asks for a probe. An answer that still says so shows that only the media's way up is lost.
+This replaces both the room's word and the rule of [bug 1627](1627-a-handoff-cancelled-the-turn-to-a-relay.md). We did not keep a checked relay path ready: that would cost every call a second connection, and the time went into the verdict.
+
+| Gap in her sound on loopback, in ms | Chromium | Firefox |
+| --- | --- | --- |
+| Her uplink alone is blocked | 1,210 | 1,540 |
+| She is the lone talker, and loses both ways | 1,130 | Not run |
+
+Somebody who only watches loses nothing until the worker stops sending. A still screen with no sound may be warned once a second, for nothing.
 
 **Tests.** `TestATalkerWhoseUplinkAloneIsBlockedTurnsToARelay`, and "a browser that still hears its worker, but is not heard, moves to TCP", which took 12.2 s without the fix.
 

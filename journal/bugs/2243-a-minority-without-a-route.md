@@ -11,6 +11,6 @@ The client goes on saying that its worker is lost. Otherwise detours would hide 
 
 **Measured.** In one run between network namespaces, six people were back after 1.17 s at most.
 
-**Still open.** Browsers take no detour. Nor does somebody who is still joining, or who cannot reach the standby either.
+**Later,** [browsers and joiners](../detours.md) took detours too. Somebody who cannot reach the standby either still needs a relay.
 
 **Tests.** `client.TestAClientThatLosesItsRouteGoesByTheStandbyUntilItIsBack`, `ice.TestOnlyAPathThatHasAnsweredIsLedToTheOwner` and `plane.TestAStandbyPassesAClientsDatagramsOn`.

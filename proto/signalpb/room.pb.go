@@ -2020,6 +2020,10 @@ type Transport struct {
 	ResumesMedia bool `protobuf:"varint,50,opt,name=resumes_media,json=resumesMedia,proto3" json:"resumes_media,omitempty"`
 	// The client sends Report.freezes, so if none comes, it has had none.
 	ReportsFreezes bool `protobuf:"varint,410,opt,name=reports_freezes,json=reportsFreezes,proto3" json:"reports_freezes,omitempty"`
+	// While the client has no signalling, it takes its Route from the talker slots. docs/protocol.md has the format.
+	RoutesInMedia bool `protobuf:"varint,411,opt,name=routes_in_media,json=routesInMedia,proto3" json:"routes_in_media,omitempty"`
+	// The client cannot see the worker's feedback, and is sent Route.unheard_ms when its media breaks off.
+	WarnIfUnheard bool `protobuf:"varint,412,opt,name=warn_if_unheard,json=warnIfUnheard,proto3" json:"warn_if_unheard,omitempty"`
 	// The client can be told nothing after its first Route. Its SSRCs never change,
 	// and where it would need a new transport, its stay ends.
 	Unsignalled bool `protobuf:"varint,30,opt,name=unsignalled,proto3" json:"unsignalled,omitempty"`
@@ -2239,6 +2243,20 @@ func (x *Transport) GetResumesMedia() bool {
 func (x *Transport) GetReportsFreezes() bool {
 	if x != nil {
 		return x.ReportsFreezes
+	}
+	return false
+}
+
+func (x *Transport) GetRoutesInMedia() bool {
+	if x != nil {
+		return x.RoutesInMedia
+	}
+	return false
+}
+
+func (x *Transport) GetWarnIfUnheard() bool {
+	if x != nil {
+		return x.WarnIfUnheard
 	}
 	return false
 }
@@ -4386,8 +4404,7 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x06height\x18\x03 \x01(\rR\x06height\x12\x18\n" +
 	"\abitrate\x18\x04 \x01(\rR\abitrate\x12\x12\n" +
 	"\x04ssrc\x18\x05 \x01(\rR\x04ssrc\x12\x19\n" +
-	"\brtx_ssrc\x18\x06 \x01(\rR\artxSsrc\"\xf4\n" +
-	"\n" +
+	"\brtx_ssrc\x18\x06 \x01(\rR\artxSsrc\"\xc6\v\n" +
 	"\tTransport\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x1f\n" +
 	"\vvideo_slots\x18\x02 \x01(\rR\n" +
@@ -4418,7 +4435,9 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"encryption\x18\x13 \x01(\x0e2\x1a.lantern.signal.EncryptionR\n" +
 	"encryption\x12#\n" +
 	"\rresumes_media\x182 \x01(\bR\fresumesMedia\x12(\n" +
-	"\x0freports_freezes\x18\x9a\x03 \x01(\bR\x0ereportsFreezes\x12 \n" +
+	"\x0freports_freezes\x18\x9a\x03 \x01(\bR\x0ereportsFreezes\x12'\n" +
+	"\x0froutes_in_media\x18\x9b\x03 \x01(\bR\rroutesInMedia\x12'\n" +
+	"\x0fwarn_if_unheard\x18\x9c\x03 \x01(\bR\rwarnIfUnheard\x12 \n" +
 	"\vunsignalled\x18\x1e \x01(\bR\vunsignalled\x12!\n" +
 	"\fdtls_passive\x18\x1f \x01(\bR\vdtlsPassive\x12&\n" +
 	"\ftalker_slots\x18  \x01(\rH\x00R\vtalkerSlots\x88\x01\x01\x12(\n" +

@@ -1302,6 +1302,9 @@ type Route struct {
 	RelayAddresses []string `protobuf:"bytes,40,rep,name=relay_addresses,json=relayAddresses,proto3" json:"relay_addresses,omitempty"`
 	// Answers Report.probe.
 	Probed bool `protobuf:"varint,41,opt,name=probed,proto3" json:"probed,omitempty"`
+	// For how long no SRTP or SRTCP has come from the client, if that is half a second or more.
+	// It is set in the answer to a probe, and in the warnings that Transport.warn_if_unheard asks for.
+	UnheardMs uint32 `protobuf:"varint,42,opt,name=unheard_ms,json=unheardMs,proto3" json:"unheard_ms,omitempty"`
 	// This owner and all later ones take the controlling role in ICE, if the client's
 	// checks ask for that. docs/protocol.md says how.
 	Nominates bool `protobuf:"varint,12,opt,name=nominates,proto3" json:"nominates,omitempty"`
@@ -1440,6 +1443,13 @@ func (x *Route) GetProbed() bool {
 		return x.Probed
 	}
 	return false
+}
+
+func (x *Route) GetUnheardMs() uint32 {
+	if x != nil {
+		return x.UnheardMs
+	}
+	return 0
 }
 
 func (x *Route) GetNominates() bool {
@@ -2957,7 +2967,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"encryption\x12\x14\n" +
 	"\x05store\x18\x0f \x01(\x06R\x05store\x12=\n" +
 	"\vhidden_self\x18\xe6\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\n" +
-	"hiddenSelf\"\xd8\x04\n" +
+	"hiddenSelf\"\xf7\x04\n" +
 	"\x05Route\x12\x1c\n" +
 	"\ttransport\x18\x01 \x01(\x04R\ttransport\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1b\n" +
@@ -2977,7 +2987,9 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"succession\x18\v \x01(\fR\n" +
 	"succession\x12'\n" +
 	"\x0frelay_addresses\x18( \x03(\tR\x0erelayAddresses\x12\x16\n" +
-	"\x06probed\x18) \x01(\bR\x06probed\x12\x1c\n" +
+	"\x06probed\x18) \x01(\bR\x06probed\x12\x1d\n" +
+	"\n" +
+	"unheard_ms\x18* \x01(\rR\tunheardMs\x12\x1c\n" +
 	"\tnominates\x18\f \x01(\bR\tnominates\x12+\n" +
 	"\x11standby_addresses\x18\r \x03(\tR\x10standbyAddresses\x12\x18\n" +
 	"\astandby\x18\x0e \x01(\x06R\astandby\"[\n" +

@@ -3,6 +3,7 @@ package forward
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media"
@@ -187,6 +188,11 @@ func (m *Member) Remove() {
 
 // ID returns the participant's id.
 func (m *Member) ID() uint32 { return m.id }
+
+// AwaitsWarning reports whether the member should be sending, and wants to hear of it if nothing arrives.
+func (m *Member) AwaitsWarning() bool {
+	return m.transport.WarnIfUnheard && !m.transport.Relayed && slices.ContainsFunc(m.sources.tracks, func(t *track) bool { return !t.muted })
+}
 
 // Live reports whether the member is being sent to.
 func (m *Member) Live() bool { return m.live }

@@ -69,8 +69,10 @@ type Agent struct {
 type pair struct {
 	path                 Path
 	generation, priority uint32
-	username             stun.Username
-	password             stun.MessageIntegrity
+	// detours is 1 if the path leads through a standby.
+	detours  int
+	username stun.Username
+	password stun.MessageIntegrity
 	// valid says that it has answered its last check that was not given up or still awaited.
 	valid bool
 
@@ -111,12 +113,13 @@ func (a *Agent) Own(claim Claim, now time.Duration, send Send) {
 //
 // Chromium claims control after each ICE restart, and while it has that, it sends to whoever answers. It gives way at
 // the first check that it gets. So an owner's check goes ahead of its answer, and a standby sends only the check.
+// Nor does a standby answer a check that asks for a detour. The client repeats that, and the owner answers.
 func (a *Agent) Checked(m *Message, from Path, now time.Duration, send Send) {
 	controls := m.Contains(stun.AttrICEControlling)
-	if !controls {
+	if !controls && (a.owns() || !m.AsksDetour()) {
 		send(from, m.Answer(from.Remote))
 	}
-	if a.selected != nil && m.generation < a.selected.generation {
+	if a.selected != nil && m.suffix.Generation < a.selected.generation {
 		return
 	}
 	switch p := a.pairOf(m, from); {
@@ -283,7 +286,7 @@ func (a *Agent) find(path Path) *pair {
 // pairOf returns the pair of a check, which it adds if need be.
 func (a *Agent) pairOf(m *Message, from Path) *pair {
 	p := a.find(from)
-	if p != nil && p.generation >= m.generation {
+	if p != nil && p.generation >= m.suffix.Generation {
 		return p
 	}
 	if p == nil {
@@ -294,8 +297,11 @@ func (a *Agent) pairOf(m *Message, from Path) *pair {
 		a.pairs = append(a.pairs, p)
 	}
 	*p = pair{
-		path: from, generation: m.generation, priority: m.priority(),
+		path: from, generation: m.suffix.Generation, priority: m.priority(),
 		username: slices.Concat(m.theirs, []byte(":"), m.ours), password: stun.NewShortTermIntegrity(m.password),
+	}
+	if m.Contains(attrPassedOn) {
+		p.detours = 1
 	}
 	return p
 }
@@ -324,5 +330,5 @@ func compare(p, q *pair) int {
 
 // rank orders pairs as the client does.
 func rank(p, q *pair) int {
-	return cmp.Or(cmp.Compare(p.generation, q.generation), cmp.Compare(p.priority, q.priority))
+	return cmp.Or(cmp.Compare(p.generation, q.generation), cmp.Compare(q.detours, p.detours), cmp.Compare(p.priority, q.priority))
 }

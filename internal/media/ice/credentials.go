@@ -81,31 +81,63 @@ type Credentials struct{ Ufrag, Password string }
 
 const (
 	generationSize = 3
-	// zeros follow a masked password, and show that it was unmasked rightly.
-	zeros = "AA"
+	// confirmationSize is that of a Confirmation.
+	confirmationSize = 4
+	// An ending follows a masked password. Its first digit is zero, which shows that it was unmasked rightly, and its second holds these flags.
+	endingSize           = 2
+	asksDetour, confirms = 1, 2
 )
 
+// Suffix is what a controlled client says in the worker's ufrag, beside its password.
+type Suffix struct {
+	// Generation counts the client's ICE restarts.
+	Generation uint32
+	// Detour asks a standby to pass the check on. An owner ignores it.
+	Detour bool
+	// Confirmation is that of the SSRCs which the client is ready for, or empty.
+	Confirmation string
+}
+
+// Confirmation sums up a route's SSRCs in a few of ICE's digits.
+func Confirmation(ssrcs []uint32) string {
+	all, _ := binary.Append(nil, binary.BigEndian, ssrcs) // It fails only for other types.
+	sum := sha256.Sum256(all)
+	return base64.RawStdEncoding.EncodeToString(sum[:])[:confirmationSize]
+}
+
 // ControlledUfrag returns what a client calls the worker in its checks, to be controlled by it. That tells
-// any worker the client's password, of at most 62 characters. generation counts the client's ICE restarts.
-func ControlledUfrag(worker, client Credentials, generation uint32) string {
-	count := []byte{digits[generation>>12&63], digits[generation>>6&63], digits[generation&63]}
-	secret := []byte(client.Password + zeros)
+// any worker the client's password, of at most 58 characters.
+func ControlledUfrag(worker, client Credentials, s Suffix) string {
+	flags := 0
+	if s.Detour {
+		flags |= asksDetour
+	}
+	if s.Confirmation != "" {
+		flags |= confirms
+	}
+	count := []byte{digits[s.Generation>>12&63], digits[s.Generation>>6&63], digits[s.Generation&63]}
+	secret := append([]byte(client.Password+s.Confirmation), digits[0], digits[flags])
 	mask(secret, worker.Password, count, []byte(client.Ufrag), 1)
 	return worker.Ufrag + string(count) + string(secret)
 }
 
 // parseSuffix reads what ControlledUfrag has appended.
-func parseSuffix(suffix []byte, workerPassword string, clientUfrag []byte) (generation uint32, password string, ok bool) {
-	if len(suffix) <= generationSize+len(zeros) || len(suffix) > generationSize+sha512.Size {
-		return 0, "", false
+func parseSuffix(text []byte, workerPassword string, clientUfrag []byte) (s Suffix, password string, ok bool) {
+	if len(text) <= generationSize+confirmationSize+endingSize || len(text) > generationSize+sha512.Size {
+		return Suffix{}, "", false
 	}
-	count, secret := suffix[:generationSize], slices.Clone(suffix[generationSize:])
+	count, secret := text[:generationSize], slices.Clone(text[generationSize:])
 	for _, digit := range count {
-		generation = generation<<6 | uint32(strings.IndexByte(digits, digit)&63)
+		s.Generation = s.Generation<<6 | uint32(strings.IndexByte(digits, digit)&63)
 	}
 	mask(secret, workerPassword, count, clientUfrag, -1)
-	password, ok = strings.CutSuffix(string(secret), zeros)
-	return generation, password, ok
+	password, ending := string(secret[:len(secret)-endingSize]), secret[len(secret)-endingSize:]
+	flags := strings.IndexByte(digits, ending[1])
+	s.Detour = flags&asksDetour != 0
+	if flags&confirms != 0 {
+		password, s.Confirmation = password[:len(password)-confirmationSize], password[len(password)-confirmationSize:]
+	}
+	return s, password, ending[0] == digits[0] && flags <= asksDetour|confirms
 }
 
 // mask adds a key stream to the digits of text, or with a sign of -1 takes it off.

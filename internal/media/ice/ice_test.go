@@ -45,7 +45,7 @@ func workerCredentials(id ID, epoch uint64) Credentials {
 func checkOf(id ID, epoch uint64, generation uint32, from Path, role stun.AttrType) []byte {
 	worker := workerCredentials(id, epoch)
 	return stun.MustBuild(
-		stun.BindingRequest, stun.TransactionID, stun.NewUsername(ControlledUfrag(worker, client, generation)+":"+client.Ufrag),
+		stun.BindingRequest, stun.TransactionID, stun.NewUsername(ControlledUfrag(worker, client, Suffix{Generation: generation})+":"+client.Ufrag),
 		stun.RawAttribute{Type: stun.AttrPriority, Value: binary.BigEndian.AppendUint32(nil, 1<<20-uint32(from.Remote.Port()))},
 		stun.RawAttribute{Type: role, Value: make([]byte, 8)}, stun.NewShortTermIntegrity(worker.Password), stun.Fingerprint,
 	).Raw
@@ -162,8 +162,8 @@ func TestCredentialsOutlastOwnersAndARotation(t *testing.T) {
 	if !m.Parse(checkOf(ada, 7<<32|5, 3, direct, stun.AttrICEControlled)) || m.ID != ada || m.Epoch != 7<<32|5 {
 		t.Fatalf("read the transport %x and the epoch %x", m.ID, m.Epoch)
 	}
-	if !m.Verify(Passwords(ring{"new", "key"}, m.Ufrag())...) || m.generation != 3 || m.password != client.Password {
-		t.Errorf("read generation %d and the password %q", m.generation, m.password)
+	if !m.Verify(Passwords(ring{"new", "key"}, m.Ufrag())...) || m.suffix.Generation != 3 || m.password != client.Password {
+		t.Errorf("read generation %d and the password %q", m.suffix.Generation, m.password)
 	}
 	if m.Verify(Passwords(ring{"another cluster's"}, m.Ufrag())...) {
 		t.Error("another key verified the check")
@@ -175,7 +175,7 @@ func TestCredentialsOutlastOwnersAndARotation(t *testing.T) {
 
 // sdk/js/src/ice.test.ts has the same values.
 func TestTheSuffixIsAsTheProtocolSays(t *testing.T) {
-	if got := ControlledUfrag(Credentials{"worker", "secret"}, client, 4097); got != "workerBABl6e4SD42XOWPhVm+/0mi1Bd1u7" {
+	if got := ControlledUfrag(Credentials{"worker", "secret"}, client, Suffix{Generation: 4097}); got != "workerBABl6e4SD42XOWPhVm+/0mi1Bd1u7" {
 		t.Error(got)
 	}
 }
@@ -193,7 +193,7 @@ func TestEachTransportHasItsOwnID(t *testing.T) {
 
 func TestACheckFromTheMiddleOfARestartIsIgnored(t *testing.T) {
 	worker := workerCredentials(ada, 1)
-	username := stun.NewUsername(ControlledUfrag(worker, client, 1) + ":next")
+	username := stun.NewUsername(ControlledUfrag(worker, client, Suffix{Generation: 1}) + ":next")
 	var m Message
 	if !m.Parse(stun.MustBuild(stun.BindingRequest, username, stun.NewShortTermIntegrity(worker.Password)).Raw) || m.Verify(worker.Password) {
 		t.Error("the old suffix was taken with a new ufrag")
@@ -386,7 +386,7 @@ func TestNobodyFillsAStandbyAlone(t *testing.T) {
 // A participant can sign anything. It must not panic a standby, or make it send much more than it got.
 func FuzzSignedCheck(f *testing.F) {
 	worker := workerCredentials(ada, 1)
-	f.Add(strings.TrimPrefix(ControlledUfrag(worker, client, 1), worker.Ufrag)+":"+client.Ufrag, []byte{0, 0, 0, 1})
+	f.Add(strings.TrimPrefix(ControlledUfrag(worker, client, Suffix{Generation: 1}), worker.Ufrag)+":"+client.Ufrag, []byte{0, 0, 0, 1})
 	f.Add("AAA\xff\x00AA:", []byte{1})
 	f.Add(strings.Repeat("A", 200), []byte{})
 	f.Fuzz(func(t *testing.T, rest string, priority []byte) {

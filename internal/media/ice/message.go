@@ -15,10 +15,13 @@ const (
 	AttrSuccession stun.AttrType = 0xc0e5
 	// AttrEpoch holds the epoch of the owner that nominates.
 	AttrEpoch stun.AttrType = 0xc0e6
-	// AttrSSRCs holds the SSRC of each slot, if any has rolled at a crash. A client confirms them by copying it to its answer.
+	// AttrSSRCs holds the SSRC of each slot, if any has rolled at a crash. A client confirms them by copying it to its answer,
+	// and those of a posted route by putting them in a check.
 	AttrSSRCs stun.AttrType = 0xc0e7
 	// AttrDetour asks a standby to pass a client's check, and what follows it, to the owner of an epoch.
 	AttrDetour stun.AttrType = 0xc0e8
+	// attrPassedOn is appended by a standby to a controlled client's check, behind the integrity. It only lowers that pair's rank.
+	attrPassedOn stun.AttrType = 0xc0e9
 )
 
 // BindingIndication is the type of the message in which a client shows an old owner that proof.
@@ -34,16 +37,16 @@ type Message struct {
 	// ours and theirs are the two halves of the username.
 	ours, theirs []byte
 	// Verify sets these.
-	integrity  stun.MessageIntegrity
-	generation uint32
-	password   string
+	integrity stun.MessageIntegrity
+	suffix    Suffix
+	password  string
 
 	reply stun.Message
 }
 
 // Parse reports whether a datagram is an answer to a check, or a check or an indication that names a transport.
 func (m *Message) Parse(datagram []byte) bool {
-	m.Raw, m.ours, m.password = datagram, nil, ""
+	m.Raw, m.ours, m.suffix, m.password = datagram, nil, Suffix{}, ""
 	if m.Decode() != nil {
 		return false
 	}
@@ -82,6 +85,24 @@ func (m *Message) Detour() uint64 {
 	return 0
 }
 
+// AsksDetour reports whether a verified check asks for a detour in its Suffix.
+func (m *Message) AsksDetour() bool { return m.suffix.Detour }
+
+// Confirmation returns that of the SSRCs which a verified check confirms, in its Suffix or its AttrSSRCs. Most have none.
+func (m *Message) Confirmation() string {
+	if ssrcs := m.SSRCs(); ssrcs != nil {
+		return Confirmation(ssrcs)
+	}
+	return m.suffix.Confirmation
+}
+
+// PassedOn returns a copy of a controlled client's check that tells the owner of the detour.
+func (m *Message) PassedOn() []byte {
+	marked := stun.Message{Raw: bytes.Clone(m.Raw), Length: m.Length}
+	marked.Add(attrPassedOn, nil)
+	return marked.Raw
+}
+
 // Verify reports whether a check or an indication was signed with one of some passwords.
 func (m *Message) Verify(passwords ...string) (ok bool) {
 	for _, password := range passwords {
@@ -92,7 +113,7 @@ func (m *Message) Verify(passwords ...string) (ok bool) {
 		if !m.Controlled() {
 			return true
 		}
-		m.generation, m.password, ok = parseSuffix(m.ours[ufragSize:], password, m.theirs)
+		m.suffix, m.password, ok = parseSuffix(m.ours[ufragSize:], password, m.theirs)
 		return ok
 	}
 	return false

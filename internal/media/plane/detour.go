@@ -31,16 +31,16 @@ type detour struct {
 	heard instant
 }
 
-// takeDetour takes a check that asks to be passed to the owner of an epoch, and reports whether it was.
-func (l *Loop) takeDetour(m *ice.Message, d *udp.Datagram, epoch uint64) bool {
+// takeDetour takes an authentic check that asks to be passed to the owner of an epoch, and reports whether it was.
+func (l *Loop) takeDetour(id ice.ID, epoch uint64, from udp.Path, check []byte) bool {
 	p := l.plane
-	if p.sendNow == nil || !m.Verify(ice.Passwords(p.keys, m.Ufrag())...) {
+	if p.sendNow == nil {
 		return false
 	}
-	if old, found := p.detours.Load(d.From); !found || old.epoch < epoch || old.id != m.ID {
-		p.openDetour(&detour{id: m.ID, epoch: epoch, client: d.Path()})
+	if old, found := p.detours.Load(from.Remote); !found || old.epoch < epoch || old.id != id {
+		p.openDetour(&detour{id: id, epoch: epoch, client: from})
 	}
-	return l.passOn(d)
+	return l.passOn(from.Remote, check)
 }
 
 func (p *Plane) openDetour(fresh *detour) {
@@ -70,14 +70,14 @@ func nearest(addresses []netip.AddrPort, client netip.Addr) (_ netip.AddrPort, f
 }
 
 // passOn reports whether a datagram's sender has a detour.
-func (l *Loop) passOn(d *udp.Datagram) bool {
-	way, found := l.plane.detours.Load(d.From)
+func (l *Loop) passOn(from netip.AddrPort, datagram []byte) bool {
+	way, found := l.plane.detours.Load(from)
 	if found {
 		way.heard.set(l.now)
 		l.plane.pace.hear(l.now)
 		l.plane.pace.stayAwake(l.now + awakeAfterMedia)
-		l.traffic.sent(len(d.Data))
-		_, _ = way.owner.Write(d.Data) // It is lost, as on any network.
+		l.traffic.sent(len(datagram))
+		_, _ = way.owner.Write(datagram) // It is lost, as on any network.
 	}
 	return found
 }

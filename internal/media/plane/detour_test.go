@@ -39,7 +39,7 @@ func TestAStandbyPassesAClientsDatagramsOn(t *testing.T) {
 	}
 	detour := stun.RawAttribute{Type: ice.AttrDetour, Value: binary.BigEndian.AppendUint64(nil, 1)}
 	check(ufrag, worker.Password, detour) // She has no pair yet.
-	check(ice.ControlledUfrag(worker, own, 1), worker.Password, stun.RawAttribute{Type: stun.AttrICEControlled, Value: make([]byte, 8)})
+	check(ice.ControlledUfrag(worker, own, ice.Suffix{Generation: 1}), worker.Password, stun.RawAttribute{Type: stun.AttrICEControlled, Value: make([]byte, 8)})
 	for m := (&stun.Message{}); m.Type != stun.BindingRequest; {
 		m.Raw, _ = read(client)
 		if m.Decode() == nil && m.Type == stun.BindingRequest {

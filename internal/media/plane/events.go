@@ -15,6 +15,8 @@ type Owner interface {
 	Notify(Event)
 	// StoreUp reports whether the room's log can be written to.
 	StoreUp() bool
+	// InTouch reports whether the store's leader has been heard in the last half second.
+	InTouch() bool
 }
 
 // Event is news for a room's owner: one of the types in this file.

@@ -35,11 +35,12 @@ func (in *inlet) dispatchSTUN(l *Loop, d *udp.Datagram, known recipient) bool {
 		if !awaited && known.partition != nil {
 			known.partition.accept(l, known.peer, d)
 		}
-		return awaited || known.partition != nil
+		return awaited || known.partition != nil || l.passOn(d.From, d.Data)
 	}
 	if epoch := m.Detour(); epoch != 0 {
 		if part := p.directory.partition(m.ID); part == nil || part.Epoch != epoch {
-			return (part == nil || part.Epoch < epoch) && l.takeDetour(m, d, epoch) // A later owner nominates instead.
+			replaced := part != nil && part.Epoch > epoch // A later owner nominates instead.
+			return !replaced && m.Verify(ice.Passwords(p.keys, m.Ufrag())...) && l.takeDetour(m.ID, epoch, d.Path(), d.Data)
 		}
 	}
 	if part := p.directory.partition(m.ID); part != nil && m.Epoch <= part.Epoch {
@@ -53,7 +54,10 @@ func (in *inlet) dispatchSTUN(l *Loop, d *udp.Datagram, known recipient) bool {
 	if authentic {
 		p.standby.checked(l, m, d.Path())
 	}
-	return authentic || !m.IsCheck() && l.passOn(d)
+	if authentic && m.AsksDetour() {
+		l.takeDetour(m.ID, m.Epoch, d.Path(), m.PassedOn())
+	}
+	return authentic || !m.IsCheck() && l.passOn(d.From, d.Data)
 }
 
 // receiveCheck takes a Binding request, or an indication that may bring news of a successor.
@@ -68,8 +72,20 @@ func (part *partition) receiveCheck(d *udp.Datagram) {
 		p.receiveNotice(m)
 	case m.Controlled():
 		p.checkedAsControlling(m, d.Path())
+		p.confirmByCheck(m)
 	default:
 		p.checkedAsLite(m, d.Path())
+		p.confirmByCheck(m)
+	}
+}
+
+// confirmByCheck takes the word of a client with no signalling that it is ready for its newest SSRCs.
+func (p *peer) confirmByCheck(m *ice.Message) {
+	if m.Confirmation() == "" || p.member == nil || p.partition.cut {
+		return
+	}
+	if ssrcs, awaited := p.member.SSRCs(); awaited && m.Confirmation() == ice.Confirmation(ssrcs) {
+		p.confirm(ssrcs) //mutant:confirm-by-check
 	}
 }
 

@@ -104,7 +104,7 @@ func TestAnEarlierOwnersClientIsNotNominatedWithoutKeys(t *testing.T) {
 	for _, epoch := range []uint64{1, 2} {
 		ufrag := h.Transport.ID.Ufrag(epoch)
 		worker := ice.Credentials{Ufrag: ufrag, Password: ice.Passwords(testKeys{}, ufrag)[0]}
-		username := stun.NewUsername(ice.ControlledUfrag(worker, ice.Credentials{Ufrag: "ada", Password: rand.Text()}, 1) + ":ada")
+		username := stun.NewUsername(ice.ControlledUfrag(worker, ice.Credentials{Ufrag: "ada", Password: rand.Text()}, ice.Suffix{Generation: 1}) + ":ada")
 		check := stun.MustBuild(stun.BindingRequest, username, stun.NewShortTermIntegrity(worker.Password))
 		socket.input = []udp.Datagram{{Data: check.Raw, From: netip.MustParseAddrPort("192.0.2.1:1")}}
 		now += readSpacing

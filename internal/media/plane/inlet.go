@@ -152,7 +152,7 @@ func (in *inlet) deliver(l *Loop, d *udp.Datagram, to recipient) bool {
 	if to.partition != nil {
 		to.partition.accept(l, to.peer, d)
 	}
-	return to.partition != nil || l.passOn(d)
+	return to.partition != nil || l.passOn(d.From, d.Data)
 }
 
 func (in *inlet) noteCaller(from netip.AddrPort, id ice.ID) {

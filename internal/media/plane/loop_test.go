@@ -22,6 +22,7 @@ func orPanic[T any](value T, err error) T {
 type bareOwner struct{ events *actor.Mailbox[Event] }
 
 func (o bareOwner) Notify(e Event) { o.events.Post(e) }
+func (bareOwner) InTouch() bool    { return true }
 func (bareOwner) StoreUp() bool    { return true }
 
 // bareRoom returns a room whose owner never runs, and its first partition.

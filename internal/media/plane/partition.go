@@ -145,6 +145,7 @@ func (part *partition) tick() {
 	if now >= part.departuresDue && !part.media.Quiet(now) {
 		part.departuresDue = max(part.departuresDue, now-forward.DepartureInterval/2) + forward.DepartureInterval
 		part.media.NoticeDepartures(!part.Owner.StoreUp(), now)
+		part.warnUnheard(now)
 	}
 	if now >= part.checkpointDue {
 		part.checkpointDue, part.checkpointOwed = now+checkpointInterval, true

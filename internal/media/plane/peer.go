@@ -55,6 +55,9 @@ type peer struct {
 	// noticed is when a proof of succession was last looked at.
 	noticed time.Duration
 
+	// warned is when the owner was last told that the client is unheard.
+	warned time.Duration
+
 	keying keying
 	// member is nil until the keys have committed.
 	member *forward.Member

@@ -38,8 +38,8 @@ type Peer struct {
 	handshakes *rate.Limiter
 
 	// Both sides use these. told is when the client was last sent its Route.
-	told, heard, heardRTP, reached, checked atomic.Int64
-	receivedBytes, sentBytes                atomic.Uint64
+	firstTold, told, heard, heardRTP, reached, checked atomic.Int64
+	receivedBytes, sentBytes                           atomic.Uint64
 
 	room *Room
 	at   *placement
@@ -88,6 +88,7 @@ func (h *Peer) Disconnect() {
 // Route returns the way to the transport, and notes that the client is being told of it.
 func (h *Peer) Route() *signalpb.Route {
 	h.told.Store(int64(h.room.now()))
+	h.firstTold.CompareAndSwap(0, h.told.Load())
 	route := &signalpb.Route{Addresses: h.room.plane.addresses, IceUfrag: h.ufrag, IcePassword: h.passwords[0]}
 	if relays := h.room.plane.relays; relays != nil {
 		route.RelayAddresses = relays.Addresses(h.Transport.ID)
@@ -124,6 +125,17 @@ func (c vouched) apply(p *peer) {
 
 // Probe sends the client a few RTCP reports in a row.
 func (h *Peer) Probe() { h.do(probe{}) }
+
+// Post sends the client a message in its media.
+func (h *Peer) Post(message []byte) { h.do(post{message}) }
+
+type post struct{ message []byte }
+
+func (c post) apply(p *peer) {
+	if p.member != nil && !p.partition.cut {
+		p.member.Post(c.message, p.partition.now())
+	}
+}
 
 // Confirm takes the client's word that it expects these SSRCs.
 func (h *Peer) Confirm(ssrcs []uint32) { h.do(confirm{ssrcs}) }

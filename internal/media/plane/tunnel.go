@@ -49,7 +49,7 @@ func (p *peer) announce(inherited bool) {
 	if !h.Transport.Relayed || p.tunnel != nil {
 		return
 	}
-	p.tunnel = &tunnelEnd{flow: part.plane.relays.NewFlow(h.Transport.ID, h.passwords, part.Epoch, inherited), announced: part.now()}
+	p.tunnel = &tunnelEnd{flow: part.plane.relays.NewFlow(h.Transport.ID, h.passwords, part.Epoch, inherited, part.Owner.InTouch), announced: part.now()}
 	if p.member != nil {
 		p.tunnel.flow.Recall(p.member.RelayedFrom())
 	}

@@ -60,6 +60,8 @@ type Flow struct {
 	passwords []string
 	epoch     uint64
 	inherited bool
+	// inTouch reports whether the worker has heard the leader of the room's shard in the last half second.
+	inTouch func() bool
 	// logged is where an earlier owner found the client, or nil.
 	logged []byte
 	// heard says that its relay has sent something in this interval of pings.
@@ -108,7 +110,7 @@ func (a *Announcer) poolOf(transport ice.ID) int {
 
 // NewFlow returns a flow that has yet to Start. An inherited one has had an earlier owner.
 // The passwords are in the order of their keys: from the one in use back to the oldest, and then any that is about to be used.
-func (a *Announcer) NewFlow(transport ice.ID, passwords []string, epoch uint64, inherited bool) *Flow {
+func (a *Announcer) NewFlow(transport ice.ID, passwords []string, epoch uint64, inherited bool, inTouch func() bool) *Flow {
 	if len(passwords) > maxPasswords {
 		passwords = slices.Concat(passwords[:maxPasswords-1], passwords[len(passwords)-1:])
 	}
@@ -116,7 +118,7 @@ func (a *Announcer) NewFlow(transport ice.ID, passwords []string, epoch uint64, 
 	rand.Read(id[:7])
 	return &Flow{
 		ID: binary.BigEndian.Uint64(id[:]), announcer: a, transport: transport, passwords: passwords, epoch: epoch, inherited: inherited,
-		heard: new(atomic.Bool),
+		inTouch: inTouch, heard: new(atomic.Bool),
 	}
 }
 
@@ -166,7 +168,7 @@ func (a *Announcer) Run(ctx context.Context, send func(to netip.AddrPort, datagr
 			all = true
 		case <-pings:
 			for _, p := range a.takePings() {
-				send(p.to, p.via.Append(nil))
+				send(p.to, p.datagram)
 			}
 			continue
 		case <-a.woken:

@@ -50,7 +50,7 @@ func TestAFlowIsAnnouncedOnlyWhereItsClientMayBe(t *testing.T) {
 			t.Errorf("%s, the pools were told of %v flows, want %v", when, got, want)
 		}
 	}
-	f := a.NewFlow(ice.ID{15: 1}, nil, 2, true)
+	f := a.NewFlow(ice.ID{15: 1}, nil, 2, true, func() bool { return false })
 	expect("before it starts", true, [3]int{})
 	f.Start()
 	for range retries + 1 {
@@ -74,7 +74,7 @@ func TestAnAnnouncementFitsTheSmallestMTU(t *testing.T) {
 		a.sequence = 1 << 40
 		passwords := append(slices.Repeat([]string{strings.Repeat("p", 24)}, keys-1), strings.Repeat("n", 24))
 		for range flows {
-			f := a.NewFlow(ice.ID{}, passwords, math.MaxUint64, false)
+			f := a.NewFlow(ice.ID{}, passwords, math.MaxUint64, false, nil)
 			f.Start()
 			f.Reached(netip.MustParseAddrPort("[::1]:60000"), tunnel.Header{Flow: f.ID})
 		}

@@ -66,6 +66,9 @@ func (t *Table) Refresh(a *clusterpb.Flow, from udp.Path, now time.Duration) boo
 func (f *flow) note(a *clusterpb.Flow, now time.Duration) {
 	f.inherited, f.found = f.inherited || a.Seeking || f.epoch != 0 && a.Epoch > f.epoch, !a.Seeking
 	f.epoch, f.sequence, f.announced, f.chosen = a.Epoch, a.Sequence, now, f.choice(a)
+	if last := f.sendsTo.Load(); last == nil || *last != f.chosen {
+		f.sendsTo.Store(new(f.chosen))
+	}
 	if !a.Seeking {
 		f.relayPort = uint16(a.RelayPort)
 	}

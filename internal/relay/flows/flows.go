@@ -41,6 +41,8 @@ type flow struct {
 	// lapsed says that the owner has stopped announcing it, and is sent nothing more.
 	lapsed    bool
 	passwords []string
+	// sendsTo is a copy of chosen for the loops, since Refresh changes that while they run.
+	sendsTo atomic.Pointer[tunnel.Client]
 
 	// The rest is the writer's.
 	epoch, sequence uint64
@@ -132,6 +134,20 @@ func (t *Table) Ping(h tunnel.Header, from netip.AddrPort, local netip.Addr, now
 		t.Up(h.Client, local, now)
 	}
 	return true
+}
+
+// Found takes a search that has come to a local address. It returns the answer, and the owner to send that to.
+func (t *Table) Found(s tunnel.Search, local netip.Addr, now time.Duration) (h tunnel.Header, owner udp.Path, ok bool) {
+	f := t.byTransport[s.Transport]
+	if f == nil || f.lapsed || s != tunnel.NewSearch(s.Transport, f.id) { //mutant:relay-search
+		return tunnel.Header{}, udp.Path{}, false
+	}
+	chosen := f.sendsTo.Load()
+	if chosen == nil || chosen.Stream {
+		return tunnel.Header{}, udp.Path{}, false
+	}
+	h = tunnel.Header{Flow: f.id, Client: *chosen}
+	return h, f.owner, t.Ping(h, f.owner.Remote, local, now)
 }
 
 // Down returns the way to the client for a packet that a worker sent: a stream, or else a path.

@@ -337,3 +337,19 @@ func TestANewRelayFindsAClientWhereTheLogHasIt(t *testing.T) {
 		}
 	}
 }
+
+func TestASearchIsAnsweredOnlyForTheNewestOwner(t *testing.T) {
+	r, public := newRig(), netip.MustParseAddr("203.0.113.1")
+	r.announce(alice, 1, address(1))
+	r.announce(alice, 2)
+	if _, _, ok := r.Found(tunnel.NewSearch(alice, flowID(alice, 1)), public, r.now); ok {
+		t.Error("the old owner's search is answered")
+	}
+	answer, owner, _ := r.Found(tunnel.NewSearch(alice, flowID(alice, 2)), public, r.now)
+	if answer != (tunnel.Header{Flow: flowID(alice, 2), Client: address(1)}) || owner != worker(2) {
+		t.Fatalf("the answer is %v, to %v", answer, owner)
+	}
+	if to, _, ok := r.Down(answer, worker(2).Remote); !ok || to.Local != public {
+		t.Errorf("the client is sent to by %v", to)
+	}
+}

@@ -1,11 +1,11 @@
-// Package tunnel is the protocol between workers and relays. It has two kinds of UDP datagram,
+// Package tunnel is the protocol between workers and relays. It has three kinds of UDP datagram,
 // and their first bytes are ones that RFC 7983 leaves free.
 //
 // An announcement goes from a worker to a relay, sealed under a secret that they share:
 //
 //	0xF1 | nonce (24) | clusterpb.Announcement, encrypted | tag (16)
 //
-// The other kind carries what a client sends or is sent, unchanged:
+// The second kind carries what a client sends or is sent, unchanged:
 //
 //	0xF0 | flow id (8) | 1 for a stream, else 0 | client's IP (16) | its port (2) | packet
 //
@@ -14,6 +14,12 @@
 // the client whom a new owner seeks, or with no client either, that a later owner has the flow.
 // From a worker it is a ping, which a relay returns if it would pass that worker's packets to that client.
 // Of a client's packet that is too large for the tunnel, only the first StubSize bytes are carried.
+//
+// A search goes from a worker to the pool's public address, and so to whichever relay has that now:
+//
+//	0xF2 | transport (16) | the start of the SHA-256 of the flow id (8)
+//
+// The relay takes it for a ping of that flow's, and answers the flow's owner. It may cross the internet, and so hides the id.
 package tunnel
 
 import (
@@ -23,7 +29,7 @@ import (
 )
 
 const (
-	packetKind, announcementKind = 0xF0, 0xF1
+	packetKind, announcementKind, searchKind = 0xF0, 0xF1, 0xF2
 
 	clientSize = 1 + 16 + 2
 	// HeaderSize is what the tunnel adds to a packet.

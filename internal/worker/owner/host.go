@@ -24,6 +24,7 @@ type Store interface {
 	Chain(room string) []int
 	Send(shard int, m *clusterpb.ToStore)
 	Available(shard int) bool
+	InDoubt(shard int) bool
 	Time(shard int) time.Duration
 	History(shard int) uint64
 	Version(shard int) uint32

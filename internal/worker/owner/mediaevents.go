@@ -8,6 +8,9 @@ func (o *Owner) Notify(event plane.Event) { o.Post(func() { o.fromMedia(event) }
 // StoreUp implements plane.Owner.
 func (o *Owner) StoreUp() bool { return o.storeUp() }
 
+// InTouch implements plane.Owner.
+func (o *Owner) InTouch() bool { return o.storeUp() && !o.host.Store.InDoubt(o.shard) }
+
 func (o *Owner) fromMedia(event plane.Event) {
 	t := o.transports
 	switch e := event.(type) {
@@ -17,6 +20,8 @@ func (o *Owner) fromMedia(event plane.Event) {
 		t.with(e.Peer, func(p *person) { t.toGateway(p, e.Datagram) })
 	case plane.NeedsKeys:
 		t.with(e.Peer, t.askForKeys)
+	case plane.Unheard:
+		t.with(e.Peer, t.warnUnheard)
 	case plane.Rotated:
 		t.with(e.Peer, func(p *person) { t.rotated(p, e.SSRCs, e.Confirm) })
 	case plane.RotatedPast:

@@ -148,6 +148,7 @@ func (o *Owner) tick() {
 		o.flushes.release(func(s *Session, request *signalpb.Request) { o.requests.request(s, request, false, false) })
 		o.talkers.settle(now)
 		o.qualities.tick(now)
+		o.transports.postRoutes()
 		o.summaries.tick(now)
 		o.demands.lower(now)
 		o.playable.review()

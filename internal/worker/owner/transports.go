@@ -168,6 +168,7 @@ func (t *transports) setStandby(standby *logpb.Worker) {
 			t.tell(p, t.route(p))
 		}
 	}
+	t.postRoutes()
 }
 
 // with runs f for the participant whose transport a peer is, unless it has been replaced.
@@ -182,6 +183,7 @@ func (t *transports) rotated(p *person, ssrcs []uint32, confirm bool) {
 	p.ssrcs, p.confirm = ssrcs, confirm
 	if news {
 		t.tell(p, t.route(p))
+		t.postRoute(p)
 	}
 }
 
@@ -274,7 +276,16 @@ func (t *transports) probe(p *person, report *signalpb.Report) {
 		p.probed = now
 		p.peer.Probe()
 		route := t.route(p)
-		route.Probed = true
+		route.Probed, route.UnheardMs = true, uint32(p.peer.Silence().Milliseconds())
+		t.tell(p, route)
+	}
+}
+
+// warnUnheard tells a client that its media has broken off. Only the client knows whether it is still sending.
+func (t *transports) warnUnheard(p *person) {
+	if silence := p.peer.Silence(); silence > 0 && len(p.sessions) > 0 {
+		route := t.route(p)
+		route.UnheardMs = uint32(silence.Milliseconds())
 		t.tell(p, route)
 	}
 }

@@ -1,3 +1,4 @@
+import { fromBinary } from "@bufbuild/protobuf";
 import { check, checkChoice, checkOptions, checkRange } from "./arguments.js";
 import { watchDecoder } from "./decoding.js";
 import { Encryption, encryptTransport, keysIn } from "./encryption.js";
@@ -6,7 +7,14 @@ import { isRelayed } from "./fallback.js";
 import { frameAccess } from "./gate/access.js";
 import { GateThread, type Observation } from "./gate/thread.js";
 import type { Event, Grants as WireGrants } from "./gen/signalpb/room_pb.js";
-import type { Attached, Qualities, Route, ServerMessage, Talkers } from "./gen/signalpb/signal_pb.js";
+import {
+  type Attached,
+  type Qualities,
+  type Route,
+  type ServerMessage,
+  ServerMessageSchema,
+  type Talkers,
+} from "./gen/signalpb/signal_pb.js";
 import { Growth, mostSlots, videoSlotsAtJoin } from "./growth.js";
 import { Hearing, slotsForTalkers, spareAudioSlots } from "./hearing.js";
 import { LipSync, mostBufferMs } from "./lipsync.js";
@@ -385,7 +393,6 @@ export class Call {
 
   #setQualities(news: Qualities): void {
     this.presence.setQualities(news);
-    this.media?.setUnheard(this.presence.quality(this.membership?.participant ?? 0, []) === "away");
     const tracks = [...this.roster.tracks.values()];
     const gone = tracks.filter(({ participant }) => this.presence.quality(participant, []) === "away");
     this.#gate.away(gone.map(({ id }) => id));
@@ -459,6 +466,13 @@ export class Call {
     return [...new Set(tracks.flatMap((id) => this.roster.tracks.get(id)?.participant ?? []))];
   }
 
+  /** With signalling, a route that came in the media may be older than the last that came that way. */
+  #posted({ epoch, kind }: ServerMessage): void {
+    if (this.#attached || kind.case !== "route") return;
+    this.session?.noteRoute(kind.value);
+    this.media?.posted(epoch, kind.value);
+  }
+
   #observe(observation: Observation): void {
     switch (observation.kind) {
       case "moved": {
@@ -480,6 +494,9 @@ export class Call {
         break;
       case "decryption":
         this.encryption.note(observation.track, observation.decrypts);
+        break;
+      case "posted":
+        this.#posted(fromBinary(ServerMessageSchema, new Uint8Array(observation.message)));
         break;
       case "flowing":
         this.media?.flowing();

@@ -9,7 +9,7 @@ const patienceMs = { steady: 450, idle: idleIntervalMs + silenceMs, changing: 22
 /** Traffic is steady once so many looks in a row have each found more. */
 const steadyLooks = 3;
 /** A route that comes later than this was held up with everything else. */
-const probeLimitMs = 1000;
+export const probeLimitMs = 1000;
 const askAgainMs = 5000;
 
 /** A relayed transport keeps its path and its ICE credentials under every owner. */
@@ -33,6 +33,10 @@ export class Fallback {
   /** The path is changing, for a new owner, network or connection, and gets time for that. */
   reset(now: number): void {
     [this.#bytes, this.#looks, this.#resetAt] = [undefined, 0, now];
+  }
+
+  changing(now: number): boolean {
+    return now - this.#resetAt < patienceMs.changing;
   }
 
   framesStopped(now: number): void {
@@ -59,7 +63,7 @@ export class Fallback {
   #overdue(now: number): boolean {
     const silentMs = now - this.#heardAt;
     if (this.#looks >= steadyLooks) return silentMs >= patienceMs.steady;
-    return silentMs >= patienceMs.idle && now - this.#resetAt >= patienceMs.changing;
+    return silentMs >= patienceMs.idle && !this.changing(now);
   }
 
   probed(now: number): void {

@@ -35,10 +35,10 @@ test("each worker outranks all before it, and a former standby none", async () =
   const standby = priority(replaced, 3);
   expect(priority(replaced, 2)).toBeLessThan(owner);
   expect(standby).toBeGreaterThan(owner);
-  expect([list.isOwners(owner), list.isOwners(standby)]).toEqual([true, false]);
+  expect([list.wayBy(owner), list.wayBy(standby)].map((way) => way === "direct")).toEqual([true, false]);
 
   expect([list.promotes(route(2)), list.promotes(route(3))]).toEqual([false, true]);
-  expect([list.isOwners(owner), list.isOwners(standby)]).toEqual([false, true]);
+  expect([list.wayBy(owner), list.wayBy(standby)].map((way) => way === "direct")).toEqual([false, true]);
   expect(priority(await list.restart(route(1), offer), 1)).toBeGreaterThan(standby);
 });
 

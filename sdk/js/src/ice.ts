@@ -16,15 +16,34 @@ const tcpPriority = 1_000_000_000;
 /** The priorities that one worker's addresses share. */
 const prioritySpan = 8;
 
+/** What a browser says to workers in their ufrag, beside its password. */
+export interface Wishes {
+  /** The standby is to pass the checks on to the owner. */
+  readonly detour?: boolean;
+  /** The SSRCs that the browser is ready for, if it has no signalling to say that by. */
+  readonly confirms?: readonly number[];
+}
+
+async function confirmation(ssrcs: readonly number[]): Promise<string> {
+  const all = new DataView(new ArrayBuffer(4 * ssrcs.length));
+  for (const [index, ssrc] of ssrcs.entries()) all.setUint32(4 * index, ssrc);
+  return btoa(String.fromCharCode(...new Uint8Array(await crypto.subtle.digest("SHA-256", all), 0, 3)));
+}
+
 /** What a browser calls the worker, to be controlled by it. That tells any worker the browser's password. */
-export async function controlledUfrag(route: Route, offer: string, generation: number): Promise<string> {
+export async function controlledUfrag(
+  route: Route,
+  offer: string,
+  generation: number,
+  { detour, confirms }: Wishes = {},
+): Promise<string> {
   const own = (field: string) => new RegExp(`^a=ice-${field}:(\\S+)`, "m").exec(offer)?.[1] ?? "";
   const count = [12, 6, 0].map((shift) => digits[(generation >> shift) & 63]).join("");
   const key = new TextEncoder().encode(route.icePassword + count + own("ufrag"));
   const mask = new Uint8Array(await crypto.subtle.digest("SHA-512", key));
-  const masked = [...`${own("pwd")}AA`].map(
-    (digit, at) => digits[(digits.indexOf(digit) + (mask[at] ?? 0)) & 63],
-  );
+  const flags = digits[(detour ? 1 : 0) + (confirms ? 2 : 0)];
+  const secret = `${own("pwd")}${confirms ? await confirmation(confirms) : ""}A${flags}`;
+  const masked = [...secret].map((digit, at) => digits[(digits.indexOf(digit) + (mask[at] ?? 0)) & 63]);
   return route.iceUfrag + count + masked.join("");
 }
 
@@ -47,6 +66,8 @@ export function lite(route: Route): RemoteIce {
   return { lite: true, ufrag, password, candidates: ways };
 }
 
+export type Way = "direct" | "detour" | undefined;
+
 type Standby = Pick<Route, "standby" | "standbyAddresses">;
 const nobody: Standby = { standby: 0n, standbyAddresses: [] };
 
@@ -56,15 +77,44 @@ const nobody: Standby = { standby: 0n, standbyAddresses: [] };
  */
 export class Checklist {
   #generation = 0;
-  /** The highest priority of the owner's addresses. */
+  /** The highest priority of the owner's addresses, and of the standby's. */
   #owner = 0;
+  #spare = 0;
   #standby: Standby = nobody;
+  /** Each list confirms the route's SSRCs, while that waits for a word which signalling cannot bring. */
+  confirming = false;
 
   /** Lists a new owner, or the same one again. */
   restart(route: Route, offer: string, standby = nobody): Promise<RemoteIce> {
-    this.#owner ||= /^o=mozilla/m.test(offer) ? firstPriority.firefox : firstPriority.libwebrtc;
-    this.#owner += 2 * prioritySpan;
+    this.#owner = this.#above(offer);
     return this.#next(route, offer, standby, candidates(route.addresses, this.#owner));
+  }
+
+  /** Lists the owner again, and below it the standby as a second way there. */
+  async detour(route: Route, offer: string): Promise<RemoteIce> {
+    this.#spare = this.#above(offer);
+    this.#owner = this.#spare + prioritySpan;
+    this.#standby = route;
+    return {
+      lite: false,
+      candidates: [
+        ...candidates(route.addresses, this.#owner),
+        ...candidates(route.standbyAddresses, this.#spare),
+      ],
+      ufrag: await this.#ufrag(route, offer, true),
+      password: route.icePassword,
+    };
+  }
+
+  #ufrag(route: Route, offer: string, detour: boolean): Promise<string> {
+    const wishes = this.confirming && route.confirm ? { detour, confirms: route.ssrcs } : { detour };
+    return controlledUfrag(route, offer, ++this.#generation, wishes);
+  }
+
+  /** Returns a priority above all that have been listed. */
+  #above(offer: string): number {
+    const first = /^o=mozilla/m.test(offer) ? firstPriority.firefox : firstPriority.libwebrtc;
+    return (this.#owner || first) + 2 * prioritySpan;
   }
 
   /**
@@ -77,12 +127,12 @@ export class Checklist {
   }
 
   async #next(route: Route, offer: string, standby: Standby, others: string[]): Promise<RemoteIce> {
-    this.#standby = standby;
+    [this.#standby, this.#spare] = [standby, this.#owner + prioritySpan];
     return {
       lite: false,
       // From a TURN allocation Firefox checks in this order, and stops at the owner's nomination.
-      candidates: [...candidates(standby.standbyAddresses, this.#owner + prioritySpan), ...others],
-      ufrag: await controlledUfrag(route, offer, ++this.#generation),
+      candidates: [...candidates(standby.standbyAddresses, this.#spare), ...others],
+      ufrag: await this.#ufrag(route, offer, false),
       password: route.icePassword,
     };
   }
@@ -90,18 +140,21 @@ export class Checklist {
   /** Takes a new owner's route, and tells whether that was the standby. */
   promotes(route: Route): boolean {
     if (route.addresses.join() !== this.#standby.standbyAddresses.join()) return false;
-    this.#owner += prioritySpan;
+    this.#owner = this.#spare;
     this.#standby = nobody;
     return true;
   }
 
+  /** A standby that is listed for a detour ranks too low to take Firefox from the owner. */
   lacksStandby({ standby }: Route): boolean {
-    return standby !== 0n && standby !== this.#standby.standby;
+    return standby !== 0n && (standby !== this.#standby.standby || this.#spare < this.#owner);
   }
 
-  /** Tells whether a remote candidate is the owner's. */
-  isOwners(priority: number): boolean {
-    return priority <= this.#owner && priority > this.#owner - prioritySpan;
+  /** Tells whether a remote candidate leads to the owner, and how. */
+  wayBy(priority: number): Way {
+    const within = (best: number) => priority <= best && priority > best - prioritySpan;
+    if (within(this.#owner)) return "direct";
+    return this.#spare < this.#owner && within(this.#spare) ? "detour" : undefined;
   }
 }
 

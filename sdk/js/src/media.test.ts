@@ -1,6 +1,5 @@
 import { create } from "@bufbuild/protobuf";
 import { expect, onTestFinished, test, vi } from "vitest";
-import { knownBug } from "../test/knownbug.js";
 import { RouteSchema } from "./gen/signalpb/signal_pb.js";
 import { Media, type MediaListener } from "./media.js";
 import type { Blueprint, Peer } from "./peer.js";
@@ -51,7 +50,7 @@ test("a browser that gets only the worker's reports asks for one probe when they
   media.peer = {
     secured: true,
     route: create(RouteSchema, { addresses: ["worker:1"] }),
-    steering: { astray: async () => false },
+    steering: { astray: async () => false, addresses: ["worker:1"] },
     connection: { getStats: async () => new Map([["pair", pair]]) },
   } as unknown as Peer;
   const look = async (times: number) => {
@@ -72,56 +71,62 @@ test("a browser that gets only the worker's reports asks for one probe when they
   expect(send).toHaveBeenCalledOnce();
 });
 
-test("a browser whose uplink alone is blocked asks for a relay within two seconds (known bug)", async () => {
+/** A talker 80 ms from a worker which reports every second, and warns as internal/media/plane does. Her losses begin just after a report. */
+async function talker(loses: { up: boolean; down: boolean; talk?: boolean; gateway?: boolean }) {
   vi.useFakeTimers();
   onTestFinished(() => void vi.useRealTimers());
-  const request = vi.fn(() => ({ decided: Promise.resolve({}) }));
-  const session = { request, reportAtBeat: vi.fn() } as unknown as Session;
-  const listener = { served: () => true } as MediaListener;
-  const media = new Media(session, { transport: {} } as Blueprint, "all", listener);
-  media.peer = {
-    route: create(RouteSchema, { addresses: ["worker:1"], relayAddresses: ["relay:1"] }),
-    connection: { connectionState: "connected" },
-  } as Peer;
-  const listedAfterMs = 1500;
-  media.setUnheard(true);
-  await vi.advanceTimersByTimeAsync(2000 - listedAfterMs);
-  knownBug(/to be called at least once/, () => expect(request).toHaveBeenCalled());
-});
-
-test("a lone talker who loses her UDP asks for a relay in time to be heard within two seconds (known bug)", async () => {
-  vi.useFakeTimers();
-  onTestFinished(() => void vi.useRealTimers());
-  const roundTripMs = 80;
+  const oneWayMs = 40;
   const route = create(RouteSchema, { addresses: ["worker:1"], relayAddresses: ["relay:1"], transport: 1n });
   const request = vi.fn(() => ({ decided: Promise.resolve({}) }));
+  let lostAt = Number.POSITIVE_INFINITY;
+  const lost = () => performance.now() >= lostAt;
+  const tell = (probed: boolean) => {
+    const silentMs = loses.up ? performance.now() - lostAt - oneWayMs : 0;
+    setTimeout(() => media.route({ ...route, probed, unheardMs: silentMs >= 500 ? silentMs : 0 }), oneWayMs);
+  };
   const send = ({ value }: { value: { probe?: boolean } }) => {
-    if (value.probe) setTimeout(() => media.route({ ...route, probed: true }), roundTripMs);
+    if (value.probe && !loses.gateway) setTimeout(() => tell(true), oneWayMs);
   };
   const session = { request, send, reportAtBeat: vi.fn() } as unknown as Session;
   const listener = { stateChanged: () => {} } as MediaListener;
   const media = new Media(session, { transport: {} } as Blueprint, "all", listener);
   const pair = { type: "candidate-pair", bytesReceived: 0 };
+  const sound = { type: "outbound-rtp", packetsSent: 0 };
   media.peer = {
     secured: true,
     route,
     follow: async () => {},
-    steering: { astray: async () => false },
-    connection: { getStats: async () => new Map([["pair", pair]]) },
+    steering: { astray: async () => false, addresses: route.addresses },
+    connection: { getStats: async () => new Map(Object.entries({ pair, sound })) },
   } as unknown as Peer;
   setInterval(() => media.checkReach(false), 100);
-  for (let reports = 0; reports < 5; reports++) {
-    await vi.advanceTimersByTimeAsync(1000);
-    pair.bytesReceived++;
-  }
+  setInterval(() => (lost() && loses.talk) || sound.packetsSent++, 20);
+  setInterval(() => (lost() && loses.down) || pair.bytesReceived++, 1000);
+  await vi.advanceTimersByTimeAsync(5001);
   expect(request).not.toHaveBeenCalled();
-
+  lostAt = performance.now();
+  // The worker looks every 100 ms, so each warning may be that late.
+  if (loses.up) setTimeout(() => setInterval(() => tell(false), 600), oneWayMs);
   // The request, TCP and ICE take a round trip each, and DTLS takes two.
-  const connectingMs = 5 * roundTripMs;
-  await vi.advanceTimersByTimeAsync(2000 - connectingMs);
-  knownBug(/to be called at least once/, () => expect(request).toHaveBeenCalled());
-  await vi.advanceTimersByTimeAsync(connectingMs);
+  await vi.advanceTimersByTimeAsync(2000 - 5 * 2 * oneWayMs);
+  return request;
+}
+
+test.each([
+  ["a browser whose uplink alone is blocked", false],
+  ["a lone talker who loses her UDP", true],
+])("%s asks for a relay in time to be heard within two seconds", async (_, down) => {
+  const request = await talker({ up: true, down });
   expect(request.mock.calls).toMatchObject([[{ case: "reconnect", value: { relayed: true } }]]);
+});
+
+test.each([
+  ["has stopped sending", { talk: true }],
+  ["does not reach her gateway either", { gateway: true }],
+])("somebody who is unheard, and %s, asks for no relay", async (_, too) => {
+  const request = await talker({ up: true, down: false, ...too });
+  await vi.advanceTimersByTimeAsync(3000);
+  expect(request).not.toHaveBeenCalled();
 });
 
 test.each([
@@ -137,7 +142,7 @@ test.each([
     media.peer = {
       secured: true,
       route: create(RouteSchema, { addresses: [address], relayAddresses: ["relay:1"] }),
-      steering: { regather, astray: async () => false },
+      steering: { regather, detour: regather, astray: async () => false },
       connection: { getStats: async () => undefined },
       close: vi.fn(),
     } as unknown as Peer;

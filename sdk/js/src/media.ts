@@ -8,7 +8,8 @@ import { gatherKeyframeRequests } from "./keyframes.js";
 import { type Blueprint, draft, Peer } from "./peer.js";
 import { Reach, readPath, readRoundTrip, readTraffic } from "./reach.js";
 import type { Session } from "./session.js";
-import { idleIntervalMs, lostAfterMs, silenceMs } from "./timing.js";
+import { idleIntervalMs, lostAfterMs } from "./timing.js";
+import { readPacketsSent, Uplink } from "./uplink.js";
 
 export interface MediaListener {
   /** A new connection takes the place of any earlier one. It has not negotiated yet. */
@@ -30,12 +31,8 @@ export interface MediaListener {
 
 // Browsers take 15 to 30 s to call a connection failed.
 const patienceMs = { secured: 3000, fresh: 10_000 };
-// How long the first ICE checks of a worker may go unanswered, if there is a relay to turn to.
-const directPatienceMs = 2500;
-// The room's word that it does not hear this client may be from an outage that is over. It takes that back within this time.
-const unheardPatienceMs = 2500;
-// Media that so many looks in a row find is not merely the end of an outage.
-const uplinkLooks = 3;
+// How long the first ICE checks of a worker may go unanswered, before another way is tried.
+const directPatienceMs = { detour: 1200, relay: 2500 };
 const reachIntervalMs = 150;
 const checksIntervalMs = 2000;
 // How long after a sign of a new network a silence is blamed on that.
@@ -60,6 +57,7 @@ export class Media {
   /** The next connection is to go through a relay. */
   #relayed = false;
   readonly #fallback = new Fallback();
+  readonly #uplink = new Uplink();
   /** The next route is the first of a new owner. */
   #moved = false;
   #needsTrailers = false;
@@ -67,16 +65,17 @@ export class Media {
   #trailers: "unasked" | "asked" | "refused" = "unasked";
   #suspectUntil = 0;
   #attachedAt = 0;
+  /** When frames last stopped coming. */
+  #stoppedAt = Number.NEGATIVE_INFINITY;
   #heardAt = Number.NEGATIVE_INFINITY;
   #patience: ReturnType<typeof setTimeout> | undefined;
-  #unheard: ReturnType<typeof setTimeout> | undefined;
   #pathCheck: ReturnType<typeof setTimeout> | undefined;
   readonly #turnRenewal = setInterval(() => this.#renewTurn(), turnRenewalMs);
   readonly #checks: CheckReporter;
   readonly #checksTimer = setInterval(() => this.#reportChecks(), checksIntervalMs);
   /** The next route is awaited for its TURN credentials. */
   #renewing = false;
-  #reach = { epoch: 0n, judge: new Reach(), lost: false, checkedAt: 0 };
+  #reach = { epoch: 0n, judge: new Reach(), lost: false, told: false, checkedAt: 0 };
 
   constructor(
     private readonly session: Session,
@@ -107,7 +106,6 @@ export class Media {
     this.#direct = epoch === this.#reach.epoch + 1n;
     this.#trailers = "unasked";
     this.#attachedAt = performance.now();
-    this.setUnheard(false);
     this.#checks.reset();
     this.#moved ||= moved;
     this.#fallback.reset(performance.now());
@@ -116,7 +114,7 @@ export class Media {
     const relayed = this.peer !== undefined && isRelayed(this.peer.route);
     if (moved && !relayed) this.#suspectUntil = 0;
     else if (resumed) this.suspectNetwork();
-    this.#reach = { epoch, judge: new Reach(), lost: false, checkedAt: 0 };
+    this.#reach = { epoch, judge: new Reach(), lost: false, told: false, checkedAt: 0 };
     this.#reportPathSoon();
   }
 
@@ -130,19 +128,6 @@ export class Media {
   flowing(): void {
     this.#reach = { ...this.#reach, judge: new Reach() };
     this.#setLost(false);
-  }
-
-  /** Takes the room's word on whether it gets nothing from this client. If the way down works, the way up is then blocked. */
-  setUnheard(unheard: boolean): void {
-    if (!unheard) {
-      clearTimeout(this.#unheard);
-      this.#unheard = undefined;
-    } else if (this.connected && this.peer?.route.relayAddresses.length) {
-      this.#unheard ??= setTimeout(() => {
-        this.#unheard = undefined;
-        if (this.connected && this.listener.served()) this.#turnToRelay();
-      }, unheardPatienceMs);
-    }
   }
 
   /** The browser hides where video frames come from, so the worker must say that in the frames themselves. */
@@ -186,11 +171,21 @@ export class Media {
       peer.follow(route, this.#direct).then(() => {
         if (route.confirm) this.session.send({ case: "confirm", value: { ssrcs: route.ssrcs } });
       });
+      if (route.unheardMs && !isRelayed(route)) this.#judgeUplink(peer, route);
       if (this.#renewing && !moves) peer.steering.regather();
       this.#renewing = false;
       if (moves && this.#orphaned) this.#awaitRescue(peer);
       else if (moved && this.#orphaned) this.#rescued();
     }
+  }
+
+  /** Takes a route that came in the media, which lacks what a gateway adds. */
+  posted(epoch: bigint, route: Route): void {
+    const { peer } = this;
+    if (!peer || route.transport !== peer.route.transport || epoch < this.#reach.epoch) return;
+    if (epoch > this.#reach.epoch) this.attached(epoch, !route.succession.length, false);
+    if (route.confirm) peer.steering.confirmByChecks();
+    this.route({ ...route, iceServers: peer.route.iceServers });
   }
 
   /** Frames or reports that were coming steadily have stopped. A probe tells a quiet room from a worker that is out of reach. */
@@ -201,7 +196,7 @@ export class Media {
     const stats = await peer?.connection.getStats().catch(() => undefined);
     if (!peer || !stats || reach !== this.#reach || this.#closed) return;
     reach.judge.probing(
-      readTraffic(stats, peer.route.addresses, false),
+      readTraffic(stats, peer.steering.addresses, false),
       readRoundTrip(stats),
       performance.now(),
     );
@@ -221,12 +216,17 @@ export class Media {
 
   /** Called while no frames come: looks for a new way to the worker, and tells the gateway if there is none. */
   async checkReach(justStopped: boolean): Promise<void> {
-    if (justStopped) this.#fallback.framesStopped(performance.now());
+    if (justStopped) {
+      this.#stoppedAt = performance.now();
+      this.#fallback.framesStopped(this.#stoppedAt);
+    }
     const [reach, peer] = [this.#reach, this.peer];
     if (!peer?.secured || this.#closed) return;
     if (performance.now() < this.#suspectUntil) {
       this.#suspectUntil = 0;
-      peer.steering.regather();
+      // Frames that stopped together with the signalling may show that a whole zone is out of reach.
+      if (performance.now() - this.#stoppedAt < suspectForMs) peer.steering.detour();
+      else peer.steering.regather();
     }
     if (performance.now() - reach.checkedAt < reachIntervalMs) return;
     reach.checkedAt = performance.now();
@@ -234,31 +234,25 @@ export class Media {
     const astray = await peer.steering.astray();
     if (!stats || reach !== this.#reach) return;
     const down = astray || ["disconnected", "failed"].includes(peer.connection.connectionState);
-    const traffic = readTraffic(stats, peer.route.addresses, down);
+    const traffic = readTraffic(stats, peer.steering.addresses, down);
     const lagSince = (at: number) => (reach.lost ? 0 : this.session.lagSince(at));
     this.#setLost(reach.judge.lost(traffic, performance.now(), lagSince));
     this.#heardAt = reach.judge.heardAt;
     if (!reach.lost && reach.judge.needsProbe(performance.now())) this.stalled();
-    if (!peer.route.relayAddresses.length || peer !== this.peer) return;
+    if (!(peer.route.relayAddresses.length || peer.steering.canDetour) || peer !== this.peer) return;
     const verdict = this.#fallback.look(readBytesReceived(stats), performance.now());
     if (verdict === "ask for a probe") this.session.send({ case: "report", value: { probe: true } });
-    else if (verdict === "lost") this.#turnToRelay();
+    else if (verdict === "lost") this.#turnAway(peer);
   }
 
-  /**
-   * If the browser's checks fail while media keeps coming, only the way up is blocked.
-   * An owner that has never heard this client would take much longer to say so.
-   */
-  async #judgeUplink(peer: Peer): Promise<void> {
-    if (!peer.route.relayAddresses.length || isRelayed(peer.route)) return;
-    let before = 0;
-    for (let look = 0; look < uplinkLooks; look++) {
-      if (look) await new Promise((resolve) => setTimeout(resolve, silenceMs));
-      const bytes = await peer.connection.getStats().then(readBytesReceived, () => 0);
-      if (bytes <= before || peer.connection.connectionState !== "disconnected") return;
-      before = bytes;
-    }
-    if (this.listener.served()) this.#turnToRelay();
+  async #judgeUplink(peer: Peer, { unheardMs, probed }: Route): Promise<void> {
+    const cameAt = performance.now();
+    const stats = await peer.connection.getStats().catch(() => undefined);
+    if (!stats || peer !== this.peer || this.#closed) return;
+    const verdict = this.#uplink.warned(unheardMs, probed, readPacketsSent(stats), cameAt);
+    if (this.#fallback.changing(cameAt)) return;
+    if (verdict === "ask for a probe") this.session.send({ case: "report", value: { probe: true } });
+    else if (verdict === "lost") this.#turnAway(peer);
   }
 
   #turnToRelay(): void {
@@ -266,31 +260,48 @@ export class Media {
     this.#rebuild();
   }
 
+  /** Looks for other ways to a worker that runs. A relay needs the store, and a detour needs UDP, so both are tried. */
+  #turnAway({ route, steering }: Peer): void {
+    this.#fallback.reset(performance.now());
+    if (route.relayAddresses.length) this.#turnToRelay();
+    if (steering.canDetour) steering.detour();
+  }
+
   /** Gives a direct connection only a short while to find out that UDP gets through. */
   #awaitFirstAnswer(peer: Peer): void {
     const { connection, route } = peer;
-    if (!route.relayAddresses.length || isRelayed(route)) return;
-    const judge = () => {
-      const answered = peer.secured || ["connected", "completed"].includes(connection.iceConnectionState);
-      if (!answered && peer === this.peer && !this.#closed) this.#turnToRelay();
+    if (isRelayed(route)) return;
+    const unlessAnswered = (waitMs: number, turn: () => void) =>
+      setTimeout(() => {
+        const answered = peer.secured || ["connected", "completed"].includes(connection.iceConnectionState);
+        if (!answered && peer === this.peer && !this.#closed) turn();
+      }, waitMs);
+    const checking = () => {
+      unlessAnswered(directPatienceMs.detour, () => peer.steering.canDetour && peer.steering.detour());
+      if (route.relayAddresses.length) unlessAnswered(directPatienceMs.relay, () => this.#turnToRelay());
     };
-    connection.addEventListener("iceconnectionstatechange", () => setTimeout(judge, directPatienceMs), {
-      once: true,
-    });
+    connection.addEventListener("iceconnectionstatechange", checking, { once: true });
   }
 
   #setLost(lost: boolean): void {
     if (lost === this.#reach.lost) return;
     this.#reach.lost = lost;
-    this.session.send({ case: "reach", value: { epoch: this.#reach.epoch, lost } });
+    this.#tellReach();
     this.listener.stateChanged();
+  }
+
+  /** On a detour the worker counts as lost, since one that nobody reaches must still be replaced. */
+  #tellReach(): void {
+    const lost = this.#reach.lost || !!this.peer?.steering.detoured;
+    if (lost === this.#reach.told) return;
+    this.#reach.told = lost;
+    this.session.send({ case: "reach", value: { epoch: this.#reach.epoch, lost } });
   }
 
   close(): void {
     this.#closed = true;
     clearTimeout(this.#patience);
     clearTimeout(this.#pathCheck);
-    clearTimeout(this.#unheard);
     clearInterval(this.#turnRenewal);
     clearInterval(this.#checksTimer);
     this.peer?.close();
@@ -341,6 +352,7 @@ export class Media {
     this.peer?.close();
     const peer = new Peer(blueprint, route, this.policy, {
       stateChanged: () => this.#watch(peer),
+      wayChanged: () => this.#tellReach(),
       served: () => this.listener.served(),
       warn: (error) => this.listener.error(error),
       valve: (...args) => this.listener.valve(...args),
@@ -353,7 +365,6 @@ export class Media {
       },
     });
     this.peer = peer;
-    this.setUnheard(false);
     this.#checks.reset();
     this.listener.peer(peer);
     this.#fallback.reset(performance.now());
@@ -369,7 +380,6 @@ export class Media {
       this.#reportPathSoon();
     } else {
       if (state === "failed" && peer.secured) this.#rebuild();
-      if (state === "disconnected") this.#judgeUplink(peer);
       this.#giveUpLater(peer);
     }
     this.listener.stateChanged();

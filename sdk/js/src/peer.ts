@@ -27,6 +27,8 @@ export interface Blueprint {
 
 export interface PeerListener {
   stateChanged(): void;
+  /** Media may have begun or ended a detour. */
+  wayChanged(): void;
   /** Tells whether an owner serves the connection to the gateway. */
   served(): boolean;
   warn(error: LanternError): void;
@@ -140,6 +142,7 @@ export class Peer {
       enqueue: (step) => this.#enqueue(step),
       describe: (iceRestart, ice) => this.#describe(iceRestart, ice),
       served: () => listener.served(),
+      wayChanged: () => listener.wayChanged(),
       warn: (error) => listener.warn(error),
     });
     this.#slots = addSlots(this.connection, transport);
@@ -312,9 +315,10 @@ export class Peer {
   ): Promise<void> {
     const { connection } = this;
     const offer = await this.#setOffer((await connection.createOffer({ iceRestart })).sdp ?? "");
-    const remote = await ice(this.route, offer);
+    const { route } = this;
+    const remote = await ice(route, offer);
     const slots = this.#slots.map(({ mid }) => mid);
-    const sdp = writeAnswer(offer, this.#transport, this.route, remote, ++this.#version, slots, this.#stereo);
+    const sdp = writeAnswer(offer, this.#transport, route, remote, ++this.#version, slots, this.#stereo);
     await connection.setRemoteDescription({ type: "answer", sdp });
   }
 

@@ -59,6 +59,8 @@ export function readTransport(offer: string, { videoSlots, audioSlots }: SlotCou
     h264RtxPayloadType: rtx(h264),
     resumesMedia: true,
     reportsFreezes: true,
+    routesInMedia: true,
+    warnIfUnheard: true,
     ...Object.fromEntries(Object.entries(extensions).map(([field, uri]) => [field, extensionId(offer, uri)])),
   });
 }

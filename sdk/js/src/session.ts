@@ -328,10 +328,14 @@ export class Session {
   }
 
   #route(route: Route): void {
-    // A probe's first route may be older than what the last connection brought meanwhile.
-    if (route.transport < (this.#newestRoute?.transport ?? 0n)) return;
+    if (this.noteRoute(route)) this.listener.route(route);
+  }
+
+  /** Keeps a route for the next resume, and tells whether it is news. A probe's first may be older than what the last connection brought meanwhile. */
+  noteRoute(route: Route): boolean {
+    if (route.transport < (this.#newestRoute?.transport ?? 0n)) return false;
     this.#newestRoute = route;
-    this.listener.route(route);
+    return true;
   }
 
   #feed({ first, last, events }: Feed): void {

@@ -1,13 +1,23 @@
 import { LanternError } from "./errors.js";
 import { isRelayed } from "./fallback.js";
 import type { Route } from "./gen/signalpb/signal_pb.js";
-import { Checklist, giveUpControl, isLibwebrtc, lite, restartControlled, selectedPriority } from "./ice.js";
+import {
+  Checklist,
+  giveUpControl,
+  isLibwebrtc,
+  lite,
+  restartControlled,
+  selectedPriority,
+  type Way,
+} from "./ice.js";
 import { type RemoteIce, splitAddress } from "./sdp.js";
 import { silenceMs, stallMs } from "./timing.js";
 
 const arrivalPollMs = 10;
 // An ICE restart that leads to no nomination is repeated, after twice as long each time.
 const restartPatienceMs = { first: 1000, last: 4000 };
+// On a detour the direct way is tried again, after twice as long each time.
+const returnPatienceMs = { first: 4000, last: 60_000 };
 // Firefox keeps the sockets of earlier TURN allocations until their connection closes, and can make none beyond about 120.
 const mostAllocations = 90;
 
@@ -23,6 +33,8 @@ export interface Steered {
   /** Sets an offer, and an answer with the chosen candidates and credentials. */
   describe(iceRestart: boolean, ice: ChooseIce): Promise<void>;
   served(): boolean;
+  /** Media may have begun or ended a detour. */
+  wayChanged(): void;
   warn(error: LanternError): void;
 }
 
@@ -35,6 +47,10 @@ export class Steering {
   /** The next negotiation is to restart ICE, and also to look for new addresses of this machine. */
   #restart = false;
   #regather = false;
+  /** That restart is also to list the standby as a way to the owner. */
+  #listsDetour = false;
+  /** How long the last detour was kept before the direct way was tried, or 0 if media takes none. */
+  #detourMs = 0;
   #libwebrtc = false;
   #connected = false;
   /** How long the owner's nomination is waited for, or 0 if it is known to have come. */
@@ -67,7 +83,24 @@ export class Steering {
   /** The browser has been given a standby, which can nominate it with no signalling. */
   get hasStandby(): boolean {
     const route = this.peer.route();
-    return !!this.#checklist && route.standby !== 0n && !this.#checklist.lacksStandby(route);
+    return (
+      this.detoured || (!!this.#checklist && route.standby !== 0n && !this.#checklist.lacksStandby(route))
+    );
+  }
+
+  get canDetour(): boolean {
+    return !!this.#checklist && this.peer.route().standby !== 0n;
+  }
+
+  /** Media goes to the owner through its standby. */
+  get detoured(): boolean {
+    return this.#detourMs > 0;
+  }
+
+  /** Where media goes. */
+  get addresses(): string[] {
+    const { addresses, standbyAddresses } = this.peer.route();
+    return this.detoured ? [...addresses, ...standbyAddresses] : addresses;
   }
 
   /** Call it each time that the connection comes up. */
@@ -86,8 +119,8 @@ export class Steering {
       this.#restart ||= !promoted;
       // Chromium does not replace the pair that it is using, so the same address takes a new socket.
       this.#regather ||= !promoted && route.addresses.join() === before.addresses.join();
-      clearTimeout(this.#review);
-      [this.#review, this.#patienceMs] = [undefined, promoted ? stallMs : restartPatienceMs.first];
+      [this.#listsDetour, this.#detourMs] = [false, 0];
+      this.#awaitNomination(promoted ? stallMs : restartPatienceMs.first);
     }
     this.#reviewSoon();
     return this.#restart;
@@ -97,6 +130,25 @@ export class Steering {
   regather(): void {
     this.#restart = this.#regather = true;
     this.peer.enqueue(() => this.exchange());
+  }
+
+  /** Regathers, and also looks for a way through the standby. The owner prefers the direct one, if both work. */
+  detour(): void {
+    this.#listsDetour = true;
+    this.#awaitNomination(restartPatienceMs.first);
+    this.regather();
+  }
+
+  /** Has the next route's SSRCs confirmed by an ICE restart, which is all that a page can say to a worker. */
+  confirmByChecks(): void {
+    if (!this.#checklist) return;
+    this.#checklist.confirming = this.#restart = this.#regather = true;
+    this.#listsDetour = this.detoured;
+  }
+
+  #awaitNomination(patienceMs: number): void {
+    clearTimeout(this.#review);
+    [this.#review, this.#patienceMs] = [undefined, patienceMs];
   }
 
   /** Resolves once media goes to the present route's worker, with false if the route has changed first. */
@@ -113,7 +165,7 @@ export class Steering {
     }
     await this.peer.settled();
     while (current()) {
-      if (await this.#arrived()) return current();
+      if (await this.#way()) return current();
       await new Promise((resolve) => setTimeout(resolve, arrivalPollMs));
     }
     return false;
@@ -124,7 +176,7 @@ export class Steering {
    * a silent owner for the standby, and calls that connected. After 30 s it would never go back.
    */
   async astray(): Promise<boolean> {
-    if (!this.#checklist || (await this.#arrived())) return false;
+    if (!this.#checklist || (await this.#way())) return false;
     this.#patienceMs ||= restartPatienceMs.first;
     this.#reviewSoon();
     return true;
@@ -133,21 +185,25 @@ export class Steering {
   /** Makes an offer and answers it, with any restart that is due. */
   async exchange(): Promise<void> {
     const [checklist, restart, regather] = [this.#checklist, this.#restart, this.#regather];
-    this.#restart = this.#regather = false;
+    const detour = this.#listsDetour && this.canDetour;
+    this.#restart = this.#regather = this.#listsDetour = false;
+    this.#libwebrtc ||= detour && isLibwebrtc(this.connection);
     // Chromium takes a restart of the worker's side alone, and so keeps its role, its sockets and its TURN allocations.
     const oneSided = !!checklist && this.#libwebrtc;
     if (oneSided ? regather : restart) this.#useTurn(this.peer.route());
     if (oneSided && regather) await restartControlled(this.connection);
     await this.#describe(
       restart && !oneSided,
-      async (route, offer) => (!restart && this.#ice) || checklist?.restart(route, offer) || lite(route),
+      async (route, offer) =>
+        (!restart && this.#ice) || checklist?.[detour ? "detour" : "restart"](route, offer) || lite(route),
     );
   }
 
-  /** Tells whether media goes to the owner. Toward ICE-lite only Firefox can tell, whose statistics list just the newest pairs. */
-  async #arrived(): Promise<boolean> {
+  /** Tells how media goes to the owner, if it does. Toward ICE-lite only Firefox can tell, whose statistics list just the newest pairs. */
+  async #way(): Promise<Way> {
     const priority = await selectedPriority(this.connection);
-    return priority !== undefined && (this.#checklist?.isOwners(priority) ?? true);
+    if (priority === undefined) return undefined;
+    return this.#checklist ? this.#checklist.wayBy(priority) : "direct";
   }
 
   /**
@@ -160,18 +216,28 @@ export class Steering {
     if (!this.#patienceMs && !checklist.lacksStandby(this.peer.route())) return;
     const review = setTimeout(async () => {
       await this.peer.settled();
-      const arrived = await this.#arrived();
+      const way = await this.#way();
       if (this.#review !== review) return;
-      const overdue = this.#patienceMs > 0;
+      const waitedMs = this.#patienceMs;
       const { first, last } = restartPatienceMs;
-      this.#patienceMs = arrived ? 0 : Math.min(Math.max(2 * this.#patienceMs, first), last);
+      this.#patienceMs = way ? 0 : Math.min(Math.max(2 * waitedMs, first), last);
       this.#review = undefined;
-      if (arrived) this.peer.enqueue(() => this.#addStandby());
+      if (way) this.#arrived(way);
       // Without signalling, it may as well be that the standby has taken over.
-      else if (overdue && this.peer.served()) this.regather();
-      else this.#reviewSoon();
+      else if (waitedMs > 0 && this.peer.served()) {
+        this.#listsDetour = waitedMs >= first;
+        this.regather();
+      } else this.#reviewSoon();
     }, this.#patienceMs || silenceMs);
     this.#review = review;
+  }
+
+  #arrived(way: Way): void {
+    const { first, last } = returnPatienceMs;
+    this.#detourMs = way === "detour" ? Math.min(2 * this.#detourMs || first, last) : 0;
+    if (this.detoured) this.#review = setTimeout(() => this.detour(), this.#detourMs);
+    else this.peer.enqueue(() => this.#addStandby());
+    this.peer.wayChanged();
   }
 
   /** Firefox checks nothing new once it is connected, so it needs a restart. Media keeps its way meanwhile. */

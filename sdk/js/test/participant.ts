@@ -108,6 +108,24 @@ export class Participant {
     return pairs.find((pair) => priority(pair) > priority(used))?.id;
   }
 
+  /** The port that media goes to. */
+  workerPort(): Promise<number> {
+    return this.page.evaluate(() => {
+      const ice = probe.connections.at(-1)?.getReceivers()[0]?.transport?.iceTransport;
+      return ice?.getSelectedCandidatePair()?.remote.port ?? 0;
+    });
+  }
+
+  /** The longest time since a moment without sound, and without a picture. */
+  async gaps(moment: number): Promise<number[]> {
+    const shown = Object.entries(await this.shown(moment));
+    return [true, false].map((audio) => {
+      const streams = shown.filter(([key]) => key.startsWith("audio") === audio);
+      const times = [moment, ...streams.flatMap(([, all]) => all.map(({ at }) => at)).sort()];
+      return Math.max(...times.slice(1).map((at, index) => at - (times[index] ?? at)));
+    });
+  }
+
   async standsBy(): Promise<void> {
     await expect.poll(() => this.standby(), { message: `${this.name}'s pair to a standby` }).toBeDefined();
   }

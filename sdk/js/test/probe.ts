@@ -12,6 +12,7 @@ import {
   Room,
   type Track,
 } from "../src/index.js";
+import { Media } from "../src/media.js";
 
 export interface Camera extends PublishOptions {
   width: number;
@@ -218,6 +219,10 @@ export class Probe {
   /** Makes them look like those of a cluster with no relay. */
   hideRelays(): void {
     this.#editRoutes((route) => route.relayAddresses.splice(0));
+    const { route } = Media.prototype;
+    Media.prototype.route = function (later) {
+      route.call(this, { ...later, relayAddresses: [] });
+    };
   }
 
   /** Makes the room seem to have ignored this page's encryption, as the last release does. */

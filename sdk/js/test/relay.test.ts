@@ -7,9 +7,11 @@ import { type AddressInfo, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { beforeAll, describe, expect, onTestFinished, test, vi } from "vitest";
+import { unrelatedMs } from "../page/dev.js";
 import type { Engine } from "./browsers.js";
+import { withoutFrameAccess } from "./imitations.js";
 import { Link } from "./link.js";
-import { Participant } from "./participant.js";
+import { Participant, sleep } from "./participant.js";
 import { useRig } from "./rig.js";
 
 const folder = mkdtempSync(join(tmpdir(), "lantern-relay-"));
@@ -37,6 +39,8 @@ beforeAll(async () => {
 
 const rig = useRig(() => ({ LANTERN_CONFIG: file("config") }));
 let rooms = 0;
+/** A new connection is given this long before it is judged. */
+const settledMs = 2200;
 
 /** Starts a call in which ada's UDP crosses a link. */
 async function call(engine: Engine, blocked: boolean) {
@@ -71,14 +75,19 @@ function protocol(who: Participant): Promise<string> {
   return vi.waitUntil(() => who.page.evaluate(selected), 20_000);
 }
 
-/** The longest time since a moment without sound, or without a picture. */
-async function gaps(who: Participant, moment: number): Promise<number[]> {
-  const shown = Object.entries(await who.shown(moment));
-  return [true, false].map((audio) => {
-    const streams = shown.filter(([key]) => key.startsWith("audio") === audio);
-    const times = [moment, ...streams.flatMap(([, all]) => all.map(({ at }) => at)).sort()];
-    return Math.max(...times.slice(1).map((at, index) => at - (times[index] ?? at)));
-  });
+/** Kills her worker together with one relay, and then with the other, since either may be hers. */
+async function outlastsEachRelay(listener: Participant): Promise<void> {
+  for (const relay of ["r1", "r2"]) {
+    await sleep(unrelatedMs);
+    const victims = [relay, await listener.worker()];
+    const [moment = 0] = await Promise.all(victims.map((each) => rig.cluster.dev.fault("kill", each, 2500)));
+    await sleep(100);
+    await listener.hears(1);
+    const [sound] = await listener.gaps(moment);
+    console.log(`sound was back in ${sound} ms after the crash of ${relay}`);
+    expect(sound).toBeLessThan(2000);
+    await rig.cluster.whole();
+  }
 }
 
 describe.each(["chromium", "firefox"] as const)("%s", (engine) => {
@@ -104,7 +113,7 @@ describe.each(["chromium", "firefox"] as const)("%s", (engine) => {
     link.cut = true;
     await expect.poll(() => protocol(ada)).toBe("tcp");
     await flowing();
-    const [down, up] = [await gaps(ada, moment), await gaps(bob, moment)];
+    const [down, up] = [await ada.gaps(moment), await bob.gaps(moment)];
     console.log(`${engine}: sound and picture were back in ${down} ms downward, and ${up} ms upward`);
     expect(Math.max(down[0] ?? 0, up[0] ?? 0)).toBeLessThan(2000);
 
@@ -119,17 +128,46 @@ describe.each(["chromium", "firefox"] as const)("%s", (engine) => {
   });
 });
 
-test("a browser that still hears its worker, but is not heard, moves to TCP", async () => {
-  const { link, ada, flowing } = await call("chromium", false);
-  // The room takes a silence for a fault only once it has measured her.
-  await expect.poll(() => ada.page.evaluate(() => probe.room.quality(probe.person("ada")))).toBe("good");
+test.each(["chromium", "firefox"] as const)(
+  "a %s that still hears its worker, but is not heard, moves to TCP",
+  async (engine) => {
+    const { link, ada, bob, flowing } = await call(engine, false);
+    await sleep(settledMs);
+    const moment = Date.now();
+    link.uplinkLoss = 1;
+    await expect.poll(() => protocol(ada)).toBe("tcp");
+    await flowing();
+    const [sound] = await bob.gaps(moment);
+    console.log(`${engine}: her sound was back in ${sound} ms`);
+    expect(sound).toBeLessThan(2000);
+  },
+);
+
+test("a lone talker who loses her UDP is heard again within two seconds", async () => {
+  const { link, ada, bob } = await call("chromium", false);
+  await bob.page.evaluate(() =>
+    Promise.all([...probe.publications.values()].map((each) => each.unpublish())),
+  );
+  await sleep(settledMs);
   const moment = Date.now();
-  link.uplinkLoss = 1;
+  link.cut = true;
   await expect.poll(() => protocol(ada)).toBe("tcp");
-  // By then the worker would stop sending, and she would notice that.
-  expect(Date.now() - moment).toBeLessThan(10_000);
-  await flowing();
+  await bob.hears(1);
+  const [sound] = await bob.gaps(moment);
+  console.log(`her sound was back in ${sound} ms`);
+  expect(sound).toBeLessThan(2000);
 });
+
+test.each(["chromium", "firefox"] as const)(
+  "%s, which only listens, outlasts its worker and each relay together",
+  async (engine) => {
+    const { ada } = await call(engine, true);
+    await ada.page.evaluate(() =>
+      Promise.all([...probe.publications.values()].map((each) => each.unpublish())),
+    );
+    await outlastsEachRelay(ada);
+  },
+);
 
 test("one whose room is drained just then goes there with its next connection", async () => {
   const { link, ada, flowing } = await call("chromium", false);
@@ -156,4 +194,14 @@ test("a Chromium that has only TLS comes through the relay's TURN server, and st
   const candidates = await ada.stats<{ relayProtocol: string }>("local-candidate");
   expect(new Set(candidates.map(({ relayProtocol }) => relayProtocol))).toEqual(new Set(["tls"]));
   expect(await ada.connections()).toEqual(connections);
+});
+
+test("a listener who comes to a relay by UDP outlasts her worker and each relay together", async () => {
+  const bob = await Participant.join(rig, "chromium", "listener", "bob");
+  const ada = await Participant.join(rig, "chromium", "listener", "ada", { prepare: withoutFrameAccess });
+  onTestFinished(async () => void (await Promise.all([ada.leave(), bob.leave()])));
+  await bob.page.evaluate(() => probe.speak());
+  await ada.hears(1);
+  expect(await protocol(ada)).toBe("udp");
+  await outlastsEachRelay(ada);
 });

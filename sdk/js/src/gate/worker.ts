@@ -48,6 +48,8 @@ export type Finding =
   | { kind: "keyframe"; slot: number }
   /** A track's frames have been failing to decrypt, or no longer do. */
   | { kind: "decryption"; track: number; decrypts: boolean }
+  /** The owner has sent a ServerMessage in the media. */
+  | { kind: "posted"; message: ArrayBuffer }
   /** Frames have begun to come, after none did. */
   | { kind: "flowing" }
   /** Frames that were coming steadily have stopped. */
@@ -307,8 +309,18 @@ function guard(
     if (!origin && key) scope.postMessage({ kind: "unidentified" });
     const marks: readonly number[] = origin ?? [];
     const [epoch = 0, track = 0, tag = 0] = marks;
-    // Track 0 is padding, which moves the receiver's replay window and holds nothing to play.
-    if (track === 0) return;
+    // Track 0 holds nothing to play. It is padding, which moves the receiver's replay window, or else a message.
+    if (track === 0) {
+      const message = frame.data;
+      if (video || !message.byteLength || ownGate !== gate) return;
+      gate.frame(
+        epoch,
+        performance.now(),
+        (passed) => passed && scope.postMessage({ kind: "posted", message }),
+      );
+      schedule();
+      return;
+    }
     const judged = (passed: boolean) => {
       const whole = passed && pass(frame, marks, rtpTimestamp, key) && !slot.undecrypted;
       if (video && mender.asks(whole, key, performance.now())) requestKeyframe(index, slot.undecrypted);

@@ -1,0 +1,55 @@
+package e2e
+
+import (
+	"net/netip"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lanternwork/lantern/client"
+	"github.com/lanternwork/lantern/token"
+)
+
+// lostRoute drops all that passes between a client and one port.
+type lostRoute struct{ port atomic.Uint32 }
+
+type detouredSocket struct {
+	client.Socket
+	lost *lostRoute
+}
+
+func (l *lostRoute) leadsTo(address netip.AddrPort) bool {
+	return uint32(address.Port()) == l.port.Load()
+}
+
+func (l *lostRoute) option(cfg *client.Config, _ *token.Claims) {
+	listen := cfg.Listen
+	cfg.Listen = func(receive client.Receiver) (client.Socket, error) {
+		socket, err := listen(func(d []byte, from netip.AddrPort) {
+			if !l.leadsTo(from) {
+				receive(d, from)
+			}
+		})
+		return detouredSocket{socket, l}, err
+	}
+}
+
+func (s detouredSocket) Send(datagrams [][]byte, to netip.AddrPort) {
+	if !s.lost.leadsTo(to) {
+		s.Socket.Send(datagrams, to)
+	}
+}
+
+func TestSomebodyWithNoRouteToHerWorkerJoinsByItsStandby(t *testing.T) {
+	c := startCall(t, 2)
+	p, lost := c.pair(), new(lostRoute)
+	owner := p.bob.owner()
+	lost.port.Store(uint32(owner.Media[0].Port()))
+	eve := c.join("eve", lost.option)
+	eve.watch(0, p.camera, 0)
+	if eve.owner() != owner {
+		t.Error("the room has moved")
+	}
+	c.standsBy(eve)
+	eve.outlasts(owner.Kill, p.camera, p.microphone)
+	keptTheirKeys(t, eve)
+}

@@ -1,0 +1,90 @@
+// A browser that cannot reach its worker, in a cluster with no relay to turn to.
+import { describe, expect, onTestFinished, test } from "vitest";
+import type { Engine } from "./browsers.js";
+import { isStun, Link } from "./link.js";
+import { Participant, sleep } from "./participant.js";
+import { useRig } from "./rig.js";
+
+const rig = useRig();
+let rooms = 0;
+
+/** Ada's UDP crosses a link. Two others keep the room where it is. */
+async function call(engine: Engine, before: (link: Link, owner: number) => void = () => {}) {
+  const [link, room] = [new Link(), `room ${rooms++}`];
+  const way = { port: 0 };
+  link.onSent = (datagram, port) => {
+    if (!isStun(datagram)) way.port = port;
+  };
+  const bob = await Participant.join(rig, "chromium", room, "bob");
+  await rig.cluster.guest(room, "go", [], true);
+  await bob.publish();
+  await bob.standsBy();
+  const owner = await bob.workerPort();
+  before(link, owner);
+  const url = await Promise.all(rig.cluster.gateways.map((gateway) => link.toGateway(gateway)));
+  const ada = await Participant.join(rig, engine, room, "ada", {
+    link,
+    url,
+    prepare: () => probe.hideRelays(),
+  });
+  onTestFinished(async () => {
+    await Promise.all([ada.leave(), bob.leave()]);
+    link.close();
+  });
+  await ada.publish();
+  const flowing = () =>
+    Promise.all([ada.sees("bob camera"), ada.hears(1), bob.sees("ada camera"), bob.hears(1)]);
+  await flowing();
+  /** The longest that either has gone without the other's sound. */
+  const silence = async (since: number) => {
+    await flowing();
+    const gaps = await Promise.all([ada.gaps(since), bob.gaps(since)]);
+    console.log(`${engine}: gaps in sound and picture of ${gaps.join(" ms downward, and ")} ms upward`);
+    return Math.max(...gaps.map(([sound = 0]) => sound));
+  };
+  return { link, ada, owner, way, silence };
+}
+
+describe.each(["chromium", "firefox"] as const)("%s", (engine) => {
+  test("goes by the standby while its route is lost, and returns", async () => {
+    const { link, ada, owner, way, silence } = await call(engine);
+    await ada.standsBy();
+    const [worker, cut] = [await ada.worker(), Date.now()];
+    link.blockedPort = owner;
+    await sleep(1000);
+    expect(await silence(cut)).toBeLessThan(2000);
+
+    // It tries the direct way in vain, and then with success.
+    const detoured = Date.now();
+    await sleep(5000);
+    expect(way.port).not.toBe(owner);
+    link.blockedPort = 0;
+    await expect.poll(() => way.port).toBe(owner);
+    await ada.standsBy();
+    expect(await silence(detoured)).toBeLessThan(500);
+    expect([await ada.worker(), await ada.connections()]).toEqual([worker, [1, 1]]);
+  });
+
+  test("loses its gateway with that route, and then its worker", async () => {
+    const { link, ada, owner, silence } = await call(engine);
+    await ada.standsBy();
+    const [worker, cut] = [await ada.worker(), Date.now()];
+    link.blockedPort = owner;
+    link.stallGateways();
+    await sleep(1000);
+    expect(await silence(cut)).toBeLessThan(2000);
+
+    const killed = await rig.cluster.dev.fault("kill", worker, 1);
+    await expect.poll(() => ada.worker()).not.toBe(worker);
+    expect(await silence(killed)).toBeLessThan(1000);
+    expect(await ada.connections()).toEqual([1, 1]);
+  });
+
+  test("joins with no route to its worker", async () => {
+    const { ada, owner, way } = await call(engine, (link, owner) => {
+      link.blockedPort = owner;
+    });
+    expect(way.port).not.toBe(owner);
+    expect(await ada.connections()).toEqual([1, 1]);
+  });
+});
