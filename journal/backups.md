@@ -24,7 +24,7 @@ The hard case is absence: a room that the store lacks was either lost or deleted
 | A tombstone for every deletion, kept as long as saved rooms | An app that makes and deletes 40,000 rooms an hour would leave 86 million |
 | Bring back missing rooms only to a shard that has begun on empty disks since, and keep tombstones for its first 7 days | Chosen. A tombstone is a saved room under a name that no room can have, so it expires and is compacted as they are, with no new format |
 
-A saved room's expiry says when it was last written, so no new field was needed to tell an old disk's settings from newer ones. Each part is dated by its own shard's clock. On a shard that began on empty disks, the write must also be older than the era, since that shard's clock may be new.
+A saved room's timeline says when it was last configured, so no new field was needed to tell an old disk's settings from newer ones ([bug 2811](bugs/2811-used-settings-passed-for-new.md)). Each part is dated by its own shard's clock. On a shard that began on empty disks, the write must also be older than the era, since that shard's clock may be new.
 
 Rooms without a log are saved by the store, about 140 in a call, through the same clearances as any new name. Rooms with a log, and all removals, go through the room's owner as a command, since only an owner may write a log.
 

@@ -3,6 +3,8 @@ package room
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -30,7 +32,7 @@ func (s *State) restore(command *clusterpb.Command) (entries []*logpb.Entry) {
 	case s.Version() < version.Backups:
 		refusal = TooNew("a backup can be restored")
 	case m.Saved != nil:
-		entries = s.restoreSaved(m.Saved)
+		entries = s.restoreSaved(m.Saved, m.TakenUs)
 	// That log has outlived the loss, so any removal that it lacks has been lifted.
 	case m.LogId == s.LogID(): //mutant:restore-spares-old-log
 	default:
@@ -43,15 +45,21 @@ func (s *State) restore(command *clusterpb.Command) (entries []*logpb.Entry) {
 	return entries
 }
 
-// restoreSaved also gives a meeting that has begun without the settings whichever of them nobody has set for it.
-func (s *State) restoreSaved(saved *logpb.Saved) (entries []*logpb.Entry) {
-	if s.saved != nil {
+// ConfiguredBy returns a time before which a room was last configured. It allows for a change that a backup has just missed, as it had yet to commit.
+func ConfiguredBy(timeline *logpb.Timeline) (us int64) {
+	return timeline.GetConfigured().GetTimeUs() + time.Second.Microseconds()
+}
+
+// restoreSaved also gives a meeting that has begun without the settings, or with older ones, whichever of them nobody has set for it.
+func (s *State) restoreSaved(saved *logpb.Saved, takenUs int64) (entries []*logpb.Entry) {
+	if s.saved != nil && ConfiguredBy(s.history()) >= takenUs {
 		return nil
 	}
-	if !s.Ended() && s.Policy() == nil {
+	hasOwnPolicy := s.Policy() != nil && !proto.Equal(s.Policy(), s.saved.GetPolicy())
+	if !s.Ended() && !hasOwnPolicy {
 		entries = append(entries, &logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Policy{Policy: changedPolicy(nil, saved.Policy)}}})
 	}
-	if !s.Ended() && s.metadata == "" {
+	if !s.Ended() && s.metadata == s.saved.GetMetadata() {
 		entries = append(entries, &logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Metadata{Metadata: &signalpb.Metadata{Value: saved.Metadata}}}})
 	}
 	return append(entries, &logpb.Entry{Saving: &logpb.Saving{Saved: settingsOnly(saved)}})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 func TestABackupsRemovalsHoldInAnyLogButTheirOwn(t *testing.T) {
@@ -27,6 +28,34 @@ func TestABackupsRemovalsHoldInAnyLogButTheirOwn(t *testing.T) {
 		}
 		if holds := s.Removal("eve") != nil; holds != c.holds {
 			t.Errorf("in %s the removal holds: %t", name, holds)
+		}
+	}
+}
+
+func TestABackupReplacesSettingsInALogUnlessSomebodyHasSetThemSince(t *testing.T) {
+	for _, setAgain := range []bool{false, true} {
+		s, now := replay(nil), time.Hour
+		decide := func(command *clusterpb.Command) {
+			now += time.Minute
+			command.Id = uint64(now)
+			add := func(entries []*logpb.Entry) {
+				for _, entry := range entries {
+					entry.TimeUs = now.Microseconds()
+					s.Add(entry)
+				}
+			}
+			add(s.Decide(command, add))
+		}
+		s.Add(Open(Version))
+		decide(&clusterpb.Command{Create: true, Change: parse(`policy{locked:false}`)})
+		taken := now + time.Minute/2
+		if setAgain {
+			decide(&clusterpb.Command{Create: true, Change: parse(`policy{locked:false}`)})
+		}
+		locked := &logpb.Saved{Policy: changedPolicy(nil, &signalpb.Policy{Locked: new(true)})}
+		decide(&clusterpb.Command{Restore: &clusterpb.RestoreLog{Saved: locked, TakenUs: taken.Microseconds()}})
+		if s.Saved().GetPolicy().GetLocked() == setAgain || s.Policy().GetLocked() == setAgain {
+			t.Errorf("set again: %v; the room has %v, and its meeting %v", setAgain, s.Saved(), s.Policy())
 		}
 	}
 }

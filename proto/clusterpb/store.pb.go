@@ -91,7 +91,7 @@ const (
 	RestoreRooms_OUTCOME_KEPT RestoreRooms_Outcome = 2
 	// The room is missing, and its shard has not lost its disks.
 	RestoreRooms_OUTCOME_LEFT_OUT RestoreRooms_Outcome = 3
-	// The room is not saved, and only its owner can save it.
+	// The room is not saved, or may have older settings, and only its owner can save it.
 	RestoreRooms_OUTCOME_HAS_LOG RestoreRooms_Outcome = 4
 	// The shard has the same settings, or they have expired.
 	RestoreRooms_OUTCOME_NOT_NEEDED RestoreRooms_Outcome = 5

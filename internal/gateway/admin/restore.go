@@ -111,7 +111,7 @@ func (c *call) restoreSaved(offer *clusterpb.RestoreRooms, counts *adminpb.Resto
 		outcome := outcomes[r.GetRoom()]
 		restored := outcome == clusterpb.RestoreRooms_OUTCOME_SAVED
 		if outcome == clusterpb.RestoreRooms_OUTCOME_HAS_LOG {
-			if restored, err = c.restoreInLog(r.GetRoom(), &clusterpb.RestoreLog{Saved: r.GetSaved()}); err != nil {
+			if restored, err = c.restoreInLog(r.GetRoom(), &clusterpb.RestoreLog{Saved: r.GetSaved(), TakenUs: offer.GetTakenUs()}); err != nil {
 				return err
 			}
 		}

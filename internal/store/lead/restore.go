@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	rules "github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/version"
@@ -58,6 +59,8 @@ func (t *Term) outcomeOfRestore(m *clusterpb.RestoreRooms, room *clusterpb.Saved
 	switch {
 	case room.GetExpiresUs() <= t.pendingBatch.Header.Time, isSaved && t.hasSettings(present, room.GetSaved()):
 		return clusterpb.RestoreRooms_OUTCOME_NOT_NEEDED
+	case isSaved && hasLog && !m.GetLost(): // Its owner knows how old they are.
+		return clusterpb.RestoreRooms_OUTCOME_HAS_LOG
 	case isSaved && (hasLog || !t.isOlder(present, m)): //mutant:restore-spares-newer
 		return clusterpb.RestoreRooms_OUTCOME_KEPT
 	case !isSaved && !m.GetLost() && !m.GetMissing(): //mutant:restore-needs-loss
@@ -74,10 +77,13 @@ func (t *Term) hasSettings(room roomlog.SavedRoom, want *logpb.Saved) bool {
 	return proto.Equal(settings, want)
 }
 
-// isOlder reports whether a saved room was last written before a backup was taken, as one from an old disk or an earlier backup was.
+// isOlder reports whether a saved room was last configured before a backup was taken, as one from an old disk or an earlier backup was.
 // A shard that began on empty disks may have a new clock, so there the write must also be from before its era.
 func (t *Term) isOlder(room roomlog.SavedRoom, m *clusterpb.RestoreRooms) bool {
 	writtenBy := time.Unix(int64(room.Expires)+1, 0).Add(-roomlog.SavedFor)
+	if timeline := t.describeSaved(room).GetSaved().GetTimeline(); timeline.GetConfigured() != nil { // The expiry moves at any use.
+		writtenBy = time.UnixMicro(rules.ConfiguredBy(timeline))
+	}
 	if m.GetLost() && writtenBy.After(epochs.StartOfEra(t.pendingBatch.Header.Era)) {
 		return false
 	}

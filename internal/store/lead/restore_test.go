@@ -41,6 +41,41 @@ func TestAShardThatKeptItsDisksTakesOnlySettingsThatAreNewerThanItsOwn(t *testin
 	}
 }
 
+// An old disk has a log of the room, whose end then renews the settings' expiry.
+func TestOldSettingsGrowNoNewerByBeingUsed(t *testing.T) {
+	s, workers := withStandby(t)
+	s.term.pendingBatch.Header.Upgrade()
+	s.startMeeting(workers[0])
+	s.term.save("r", &logpb.Saving{Saved: &logpb.Saved{Metadata: "on the disk"}})
+	configured := &logpb.Moment{TimeUs: s.now.UnixMicro()}
+	for range 10 {
+		s.commit()
+	}
+	offer := &clusterpb.RestoreRooms{TakenUs: s.now.UnixMicro(), Rooms: []*clusterpb.SavedRoom{
+		{Room: "r", Saved: &logpb.Saved{Metadata: "in the backup"}, ExpiresUs: s.now.Add(roomlog.SavedFor).UnixMicro()},
+	}}
+	expect := func(want clusterpb.RestoreRooms_Outcome) {
+		t.Helper()
+		if got := s.term.outcomeOfRestore(offer, offer.GetRooms()[0]); got != want {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	}
+	s.commit()
+	expect(clusterpb.RestoreRooms_OUTCOME_HAS_LOG)
+
+	claim := s.table.Room("r").Claim
+	owner := roomlog.Writer{Room: "r", Epoch: claim.GetEpoch(), Worker: claim.GetOwner().GetId()}
+	s.term.bequeath(owner, &logpb.Timeline{Configured: configured})
+	if err := s.term.pendingBatch.Delete(owner); err != nil {
+		t.Fatal(err)
+	}
+	s.commit()
+	expect(clusterpb.RestoreRooms_OUTCOME_SAVED)
+
+	s.term.save("r", &logpb.Saving{Saved: &logpb.Saved{Metadata: "on the disk"}})
+	expect(clusterpb.RestoreRooms_OUTCOME_KEPT)
+}
+
 func TestAWorkerThatDiesInAnOutageIsNotBilledForIt(t *testing.T) {
 	t.Run("under a new leader", func(t *testing.T) { billAfterOutage(t, true) })
 	t.Run("under one that stood still", func(t *testing.T) { billAfterOutage(t, false) })
