@@ -1,5 +1,13 @@
 // An ordinary LiveKit page. Nothing in it is particular to lantern.
-import { LiveKitRoom, type LocalUserChoices, PreJoin, useIsRecording, VideoConference } from "@livekit/components-react";
+import {
+  LiveKitRoom,
+  type LocalUserChoices,
+  PreJoin,
+  useIsRecording,
+  useParticipants,
+  useTranscriptions,
+  VideoConference,
+} from "@livekit/components-react";
 import "@livekit/components-styles";
 import { DisconnectReason } from "livekit-client";
 import { useState } from "react";
@@ -13,8 +21,36 @@ const endings: Partial<Record<DisconnectReason, string>> = {
   [DisconnectReason.DUPLICATE_IDENTITY]: "You have joined on another device.",
 };
 
-function RecordingNotice() {
-  return useIsRecording() && <p role="status" style={{ position: "fixed", zIndex: 1, margin: 16, padding: "4px 10px", background: "#a8352a" }}>This meeting is being recorded.</p>;
+function Recording({ onError }: { onError: (error: Error) => void }) {
+  const recording = useIsRecording();
+  const [asking, setAsking] = useState(false);
+  const toggle = async () => {
+    setAsking(true);
+    const response = await fetch("/recording", { method: recording ? "DELETE" : "POST" }).finally(() => setAsking(false));
+    if (!response.ok) throw new Error(await response.text());
+  };
+  return (
+    <div className="recording">
+      <button type="button" className="lk-button" disabled={asking} onClick={() => toggle().catch(onError)}>
+        {recording ? "Stop recording" : "Record"}
+      </button>
+      {recording && <p role="status">This meeting is being recorded.</p>}
+    </div>
+  );
+}
+
+function Captions() {
+  const people = useParticipants();
+  const latest = useTranscriptions().slice(-3);
+  return (
+    <div className="captions" role="log">
+      {latest.map(({ text, participantInfo, streamInfo }) => (
+        <p key={streamInfo.id}>
+          <b>{people.find(({ identity }) => identity === participantInfo.identity)?.name}</b> {text}
+        </p>
+      ))}
+    </div>
+  );
 }
 
 function App() {
@@ -44,7 +80,8 @@ function App() {
           onError={setProblem}
           onDisconnected={end}
         >
-          <RecordingNotice />
+          <Recording onError={setProblem} />
+          <Captions />
           <VideoConference />
         </LiveKitRoom>
       ) : (

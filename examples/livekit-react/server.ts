@@ -3,7 +3,7 @@ import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
-import { AccessToken } from "livekit-server-sdk";
+import { AccessToken, EgressClient, EncodedFileOutput } from "livekit-server-sdk";
 
 const {
   LIVEKIT_URL: url,
@@ -12,6 +12,10 @@ const {
   PORT: port = "3000",
 } = process.env;
 if (!url || !key || !secret) throw new Error("set LIVEKIT_URL, LIVEKIT_API_KEY and LIVEKIT_API_SECRET");
+
+// A real app would check who is asking, and choose the room.
+const room = "demo";
+const egress = new EgressClient(url, key, secret);
 
 const files: Record<string, [path: string, type: string]> = {
   "GET /": ["../index.html", "text/html"],
@@ -26,13 +30,18 @@ async function serve(request: IncomingMessage, response: ServerResponse) {
     const [path, type] = files[route];
     response.setHeader("Content-Type", type).end(readFileSync(new URL(path, import.meta.url)));
   } else if (route === "POST /token") {
-    // A real app would check who is asking, and choose the room.
     const token = new AccessToken(key, secret, {
       identity: randomUUID(),
       name: searchParams.get("name") ?? "",
     });
-    token.addGrant({ roomJoin: true, room: "demo" });
+    token.addGrant({ roomJoin: true, room });
     response.end(JSON.stringify({ url, token: await token.toJwt() }));
+  } else if (route === "POST /recording") {
+    await egress.startRoomCompositeEgress(room, { file: new EncodedFileOutput({ filepath: "meeting.mp4" }) }, { layout: "grid" });
+    response.end();
+  } else if (route === "DELETE /recording") {
+    for (const { egressId } of await egress.listEgress({ roomName: room, active: true })) await egress.stopEgress(egressId);
+    response.end();
   } else {
     response.writeHead(404).end();
   }
@@ -41,7 +50,7 @@ async function serve(request: IncomingMessage, response: ServerResponse) {
 const server = createServer((request, response) => {
   serve(request, response).catch((error) => {
     console.error(error);
-    response.writeHead(500).end();
+    response.writeHead(500).end(error.message);
   });
 }).listen(Number(port), "127.0.0.1", () =>
   console.log(`http://127.0.0.1:${(server.address() as AddressInfo).port}/`),
