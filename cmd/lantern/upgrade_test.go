@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -200,6 +201,41 @@ func TestRunbookUpgradeFromTheLastRelease(t *testing.T) {
 		})
 	}
 	d.wantOneHandshake()
+}
+
+// Ada joins under the last release, and Bob is moved by it too.
+func TestSessionsAndLocksOfTheLastReleaseServeForMoves(t *testing.T) {
+	d := newUpgradeDrill(t, 1)
+	ask := func(method, path, body string) {
+		t.Helper()
+		if status, answer := d.call(method, path, body, ""); status >= http.StatusBadRequest {
+			t.Fatalf("%s %s gets %d: %s", method, path, status, answer)
+		}
+	}
+	move := func(from, to string, people ...*client.Client) {
+		t.Helper()
+		ask("POST", "/"+from+"/move", fmt.Sprintf(`{"to": %q, "everybody": true}`, to))
+		for _, p := range people {
+			d.eventually("everybody is in "+to, func() bool { return p.Session().Room == to && len(p.Roster().Participants) >= len(people) })
+		}
+	}
+	ask("POST", "", `{"name": "group", "policy": {"locked": true}}`)
+	ada, bob := d.joinRoom("class", "ada", client.Config{}), d.joinRoom("lobby", "bob", client.Config{})
+	ask("PATCH", "/lobby/participants/bob/grants", `{"microphone": false}`)
+	move("lobby", "class", bob)
+
+	d.install(d.this, d.servers...)
+	d.says("upgrade finish", true, fmt.Sprintf("  %d\n", version.Current))
+	d.eventually("the class's owner takes moves", func() bool {
+		return d.status("POST", "/class/move", `{"to": "group", "identities": ["ada"]}`) == http.StatusOK
+	})
+	move("class", "group", ada, bob)
+	move("group", "class", ada, bob)
+	for _, p := range ada.Roster().Participants {
+		if muted := !room.MayPublish(p.Grants, signalpb.Source_SOURCE_MICROPHONE); muted != (p.Identity == "bob") {
+			t.Errorf("back in the class, %s has %v", p.Identity, p.Grants)
+		}
+	}
 }
 
 func TestRunbookRollBackBeforeTheUpgradeIsFinished(t *testing.T) {

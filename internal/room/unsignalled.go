@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/media/speaker"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -97,30 +96,6 @@ func numbering(t *signalpb.Transport) []*uint32 {
 		&t.Vp9PayloadType, &t.Vp9RtxPayloadType, &t.Av1PayloadType, &t.Av1RtxPayloadType,
 		&t.MidExtension, &t.RidExtension, &t.RepairedRidExtension, &t.AudioLevelExtension, &t.TransportSequenceExtension, &t.OrientationExtension,
 	}
-}
-
-// TetheredMovers returns those whose stays a change would end by a move, and whose DTLS ends in a gateway. Identity is that of an admin call.
-func (s *State) TetheredMovers(change *signalpb.Change, identity string) (ids []uint32) {
-	var members []*logpb.Member
-	switch move, grants := change.GetMove(), change.GetGrants(); {
-	case s.Version() < version.MovingCalls:
-	case move.GetEverybody():
-		members = slices.DeleteFunc(s.Members(), func(m *logpb.Member) bool { return Hidden(m.Participant) })
-	case move != nil:
-		for _, identity := range move.Identities {
-			members = append(members, s.members[s.byIdentity[identity]])
-		}
-	case grants != nil && grants.Hidden != nil:
-		if m := s.members[cmp.Or(s.byIdentity[identity], grants.Participant)]; *grants.Hidden != Hidden(m.GetParticipant()) {
-			members = append(members, m)
-		}
-	}
-	for _, m := range members {
-		if Tethered(m) && m.Credentials.Transport.ReceivesFor == 0 {
-			ids = append(ids, m.Participant.Id)
-		}
-	}
-	return ids
 }
 
 // mayReceive reports whether a participant may subscribe, as far as that depends on the one whom she receives for.

@@ -198,3 +198,20 @@ func TestAnEncoderOutlastsAMoveBeforeItsHandshake(t *testing.T) {
 		expect(t, "it is waited for, long after a handshake's time", d.state().Identified("encoder") != nil, false)
 	})
 }
+
+// A gateway numbers a WHIP client's leave by its own clock.
+func TestAnEncoderCanLeaveThroughAGatewayWhoseClockIsBehindTheLastOnes(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		encoder := d.join(d.encoder())
+		d.w.Store.Depose(5 * time.Second)
+		d.w.Run(3 * time.Second)
+		encoder.counter = 60_000
+		encoder.submit(changeOf(`leave{}`))
+		d.w.Run(5 * time.Second)
+		expect(t, "the refusals of its leave in an outage", len(encoder.refusals), 1)
+		encoder.counter = 1000
+		encoder.submit(changeOf(`leave{}`))
+		d.w.Run(time.Second)
+		expect(t, "the people left after its repeat", d.state().Size(), 0)
+	})
+}

@@ -182,3 +182,33 @@ func TestReportsOfNewPathsDoNotFillTheLog(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOwnerThatCannotKeepUpShedsMovesAndWhatWaitsBehindThem(t *testing.T) {
+	for _, moveFirst := range []bool{true, false} {
+		t.Run(fmt.Sprint("the move comes first: ", moveFirst), func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				token := d.pass("greedy")
+				token.Grants.Moderate, token.Grants.MoveTo = true, []string{"b"}
+				greedy, ada := d.join(token), d.join(d.follower("ada"))
+				slow := d.slowDown(50 * time.Microsecond)
+				invite := d.owner().Invite
+				d.owner().Invite = func(*clusterpb.Invite) {} // The move waits while all the rest comes.
+				const asked = 3000
+				for i := range asked {
+					if moveFirst && i == 0 || !moveFirst && i == asked-1 {
+						greedy.submit(changeOf(`move{to:"b" identities:"ada"}`))
+					} else {
+						greedy.submit(messageOf(1))
+					}
+				}
+				d.w.Run(50 * ms)
+				d.owner().Invite, slow.each = invite, 0
+				d.w.Run(5 * time.Second)
+				expect(t, "she is refused some", len(greedy.refusals) > 0, true)
+				expect(t, "her changes that are decided or refused", greedy.decided()+len(greedy.refusals), asked)
+				expect(t, "Ada has been moved", ada.moved != nil, moveFirst)
+				expect(t, "the other room has been asked", d.next("b").claim() != nil, moveFirst)
+			})
+		})
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room/joining"
+	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -157,5 +158,26 @@ func TestAPassOfTheLastReleaseOpensALockDuringTheUpgrade(t *testing.T) {
 		b.admin(`end{}`)
 		lock()
 		expect(t, "one from before this meeting", b.join(bob).closed.GetCode(), forbidden)
+	})
+}
+
+// The fourth release saved a room without a timeline.
+func TestAMovePassesALockThatHasNoDate(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b, store := a.next("b"), a.w.Store
+		saved := roomlog.SavedRoom{
+			Name: []byte(b.room), Expires: uint64(a.w.clock().Add(roomlog.SavedFor).Unix()),
+			Settings: mustMarshal(&logpb.Saved{Policy: &signalpb.Policy{Locked: new(true)}}),
+		}
+		store.betweenLeaders(func() {
+			store.commitChange(func(batch *roomlog.PendingBatch) { batch.SaveAll([]roomlog.SavedRoom{saved}) })
+		})
+		a.w.Run(time.Second)
+		ada, bob := a.join(a.follower("ada")), a.join(a.follower("bob"))
+		a.moveAll("b")
+		expect(t, "the first to come", b.join(b.byPass(ada.moved, a)).closed, nil)
+		a.w.Run(time.Minute)
+		expect(t, "a latecomer", b.join(b.byPass(bob.moved, a)).closed, nil)
+		expect(t, "a stranger", b.join(b.pass("cy")).closed.GetCode(), forbidden)
 	})
 }

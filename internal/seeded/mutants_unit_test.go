@@ -88,6 +88,8 @@ var unitMutants = []struct {
 	{"a pass lifts no denial of the room's own", "seeded", "TestARoomsOwnDenialsHoldOnTopOfAPass", edits{mutate.False("own-denials")}},
 	{"a pass undoes no decision from while she was away", "seeded", "TestAClassCanLiftItsMuteWhileSheIsInABreakout", edits{mutate.False("decided-while-away")}},
 	{"a pass sheds no ruling of the room's own", "seeded", "TestAReloadInABreakoutShedsNoAttributeThatTheClassSet", edits{mutate.False("own-rulings")}},
+	{"a move that is shed asks no other room", "seeded", "TestAnOwnerThatCannotKeepUpShedsMovesAndWhatWaitsBehindThem", edits{mutate.True("shed-moves")}},
+	{"a request that is held stays shed", "seeded", "TestAnOwnerThatCannotKeepUpShedsMovesAndWhatWaitsBehindThem", edits{mutate.Statement("shed-held", "r.storeHint, r.shed = false, false")}},
 	{"a pass lapses", "seeded", "TestAPassLastsAsLongAsItsRoomsLogsSay", edits{mutate.False("pass-lapses")}},
 	{"an unverified repeat's refusal is logged", "seeded", "TestAnUnverifiedRepeatsRefusalOutlastsItsOwner", edits{mutate.False("log-unverified")}},
 	{"a successor finishes a move", "room", "TestASuccessorOwesTheRestOfAMove", edits{mutate.Value("finish-moves", "nil")}},

@@ -1,4 +1,4 @@
-# 1685. Somebody who joined before the upgrade cannot be moved (open)
+# 1685. Somebody who joined before the upgrade cannot be moved
 
 **Found by** a model that tested moves across an upgrade.
 
@@ -6,4 +6,6 @@
 
 **Cause,** from reading. Its logged transport lacks `follows_moves`, and no resume adds that.
 
-**Fix.** None was tried, and it has no test. The answer truly says that she stays, and the manual now lists the case.
+**Closed without a fix.** Only a session that the fourth release logged lacks the mark, and that release can no longer run beside this one.
+`TestSessionsAndLocksOfTheLastReleaseServeForMoves` moves a session that b198e301 began, and one that it had moved, after the upgrade.
+A session that has lasted through two upgrades still counts as `stayed`, which is true.

@@ -6,4 +6,4 @@
 
 **The cause** is thought to be that such a saved room has no timeline, so its lock cannot be dated against the move.
 
-**Fix.** [Invitations](../invitations.md) open a door without any date, so the timeline is no longer read. No test saves the lock with that release.
+**Fix.** [Invitations](../invitations.md) open a door without any date, so the timeline is no longer read. `TestAMovePassesALockThatHasNoDate` saves a lock as that release did.

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -17,80 +18,156 @@ const (
 	inviteRepeat, inviteWait, newcomersWait = 250 * time.Millisecond, 4 * time.Second, time.Second
 )
 
-// movers holds a move back until the other room has invited its people, and answers such questions of other rooms.
-// Nothing of a move that waits is logged: after a handoff it is asked for again.
+// movers holds a move back until the other room has invited its people and their gateways have flushed, and answers
+// such questions of other rooms. Nothing of a move that waits is logged: after a handoff it is asked for again.
 type movers struct {
 	*ownership
 	journal *journal
-	// questions has those that may yet be answered, by their ids.
-	questions map[int64]*question
-	lastID    int64
+	flushes *flushes
+	// asking has the moves whose question may yet be answered, by their ids.
+	asking map[int64]*move
+	lastID int64
+	// held has participants' moves that wait, and all their later requests. The reception keeps admin calls.
+	held []clientRequest
 }
 
-// question is what another room has said about the people of one move.
-type question struct {
-	// id is when it began, in microseconds, and counter is that of a participant's request.
+// move is one that waits, for an admin call or for a participant's request.
+type move struct {
+	// Moving has its people, as they were last listed.
+	*logpb.Moving
+	// id is when it began, in microseconds, and counter is that of a request.
 	id      int64
 	counter uint64
-	sent    time.Duration
+	// asked is when the other room was last asked, and flushBegan when a gateway first was.
+	asked, flushBegan time.Duration
 	// invited has a verdict for each participant about whom there is an answer.
 	invited map[uint32]bool
 	refusal *signalpb.Error
 }
 
-func (q *question) age(now time.Duration) time.Duration {
-	return now - time.Duration(q.id)*time.Microsecond
+func (v *move) age(now time.Duration) time.Duration {
+	return now - time.Duration(v.id)*time.Microsecond
+}
+
+// mayMove reports whether a change is of a kind that can move people. Showing or hiding somebody moves her into her own meeting.
+func mayMove(change *signalpb.Change) bool {
+	return change.GetMove() != nil || change.GetGrants() != nil && change.GetGrants().Hidden != nil
 }
 
 // commandWaits reports that an admin command is a move which must wait.
 func (m *movers) commandWaits(s *Session) bool {
-	undecidedMove := s.command.GetChange().GetMove() != nil && m.state.Answer(s.command, m.clock()) == nil
-	return undecidedMove && m.waits(s, 0, m.state.Command(s.command).GetMoving())
+	undecidedMove := mayMove(s.command.GetChange()) && m.state.Answer(s.command, m.clock()) == nil
+	return undecidedMove && m.waits(s, 0, func() *logpb.Entry { return m.state.Command(s.command) })
 }
 
-// requestWaits is commandWaits for a participant's request.
-func (m *movers) requestWaits(s *Session, request *signalpb.Request) bool {
-	return request.Change.GetMove() != nil && m.waits(s, request.Counter, m.state.Request(s.person.id, request.Counter, request.Change).GetMoving())
+// hold reports whether a participant's request must wait, and then keeps it for release. One that is shed waits only for her earlier ones.
+func (m *movers) hold(r clientRequest) bool {
+	decide := func() *logpb.Entry { return m.state.Request(r.asker.id, r.Counter, r.Change) }
+	isMove := mayMove(r.Change) &&
+		!r.shed //mutant:shed-moves
+	if !r.asker.held && isMove && m.waits(r.session, r.Counter, decide) {
+		r.asker.held = true
+		m.tickWithin(busyTickInterval)
+	}
+	if r.asker.held {
+		m.held = append(m.held, r)
+	}
+	return r.asker.held
 }
 
-// waits asks the other room about those people of a move of whom it has said nothing yet.
-func (m *movers) waits(s *Session, counter uint64, moving *logpb.Moving) bool {
-	if !m.leavesRoom(moving) || m.obstacle(moving.To) != nil || !m.storeUp() {
+// release decides the requests that need wait no longer. A client whose session has ended sends its own again.
+func (m *movers) release(decide func(clientRequest)) {
+	held := m.held
+	m.held = nil
+	for _, r := range held {
+		r.asker.held = false
+	}
+	for _, r := range held {
+		// The hint is too old to say anything.
+		r.storeHint = false //mutant:shed-held
+		if !r.session.unbound() && !m.hold(r) {
+			decide(r)
+		}
+	}
+}
+
+// waits reports whether a session's move must wait. It lists the people afresh, by deciding the move, only when none of those that it has is awaited.
+func (m *movers) waits(s *Session, counter uint64, decide func() *logpb.Entry) bool {
+	begun := s.move != nil && s.move.counter == counter
+	if begun && m.awaitsAnybody(s.move) {
+		return true
+	}
+	moving := decide().GetMoving()
+	if len(moving.GetParticipants()) == 0 {
 		return false
 	}
-	now := m.clock()
-	if s.question == nil || s.question.counter != counter {
-		s.question = m.begin(counter, now)
+	if !begun {
+		s.move = m.begin(counter)
 	}
-	q := s.question
-	invite := &clusterpb.Invite{From: m.name, To: moving.To, FromLife: uint64(m.state.MeetingID()), AskedUs: q.id}
-	for _, id := range moving.Participants {
-		if _, answered := q.invited[id]; !answered {
-			who := m.state.Member(id).Participant
+	s.move.Moving = moving
+	return m.awaitsAnybody(s.move)
+}
+
+func (m *movers) begin(counter uint64) *move {
+	now := m.clock()
+	maps.DeleteFunc(m.asking, func(_ int64, v *move) bool { return v.age(now) >= inviteWait })
+	m.lastID = max(now.Microseconds(), m.lastID+1)
+	m.asking[m.lastID] = &move{id: m.lastID, counter: counter, invited: map[uint32]bool{}}
+	return m.asking[m.lastID]
+}
+
+func (m *movers) awaitsAnybody(v *move) bool {
+	if !m.storeUp() || m.leavesRoom(v.Moving) && m.obstacle(v.To) != nil {
+		return false
+	}
+	return m.awaitsInvitations(v) ||
+		m.awaitsGateways(v) //mutant:flush-movers
+}
+
+// awaitsInvitations asks the other room about those people of a move of whom it has said nothing yet.
+func (m *movers) awaitsInvitations(v *move) bool {
+	now, patience := m.clock(), inviteWait
+	if len(v.invited) > 0 {
+		patience = newcomersWait
+	}
+	if !m.leavesRoom(v.Moving) || v.age(now) >= patience {
+		return false
+	}
+	unanswered := func(id uint32) bool {
+		_, answered := v.invited[id]
+		return !answered && m.state.Member(id) != nil
+	}
+	if !slices.ContainsFunc(v.Participants, unanswered) {
+		return false
+	}
+	if v.asked != 0 && now-v.asked < inviteRepeat {
+		return true
+	}
+	invite := &clusterpb.Invite{From: m.name, To: v.To, FromLife: uint64(m.state.MeetingID()), AskedUs: v.id}
+	for _, id := range v.Participants {
+		if who := m.state.Member(id).GetParticipant(); unanswered(id) {
 			grants := &signalpb.Grants{Hidden: who.Grants.GetHidden(), Moderate: who.Grants.GetModerate()}
 			invite.People = append(invite.People, &clusterpb.Invite_Mover{Participant: id, Identity: who.Identity, Grants: grants})
 		}
 	}
-	patience := inviteWait
-	if len(q.invited) > 0 {
-		patience = newcomersWait
-	}
-	if len(invite.People) == 0 || q.age(now) >= patience {
-		return false
-	}
-	if q.sent == 0 || now-q.sent >= inviteRepeat {
-		q.sent = now
-		m.host.Invite(invite)
-	}
+	v.asked = now
+	m.host.Invite(invite)
 	return true
 }
 
-func (m *movers) begin(counter uint64, now time.Duration) *question {
-	maps.DeleteFunc(m.questions, func(_ int64, q *question) bool { return q.age(now) >= inviteWait })
-	m.lastID = max(now.Microseconds(), m.lastID+1)
-	q := &question{id: m.lastID, counter: counter, invited: map[uint32]bool{}}
-	m.questions[q.id] = q
-	return q
+// awaitsGateways asks the gateways of those who will leave to flush.
+func (m *movers) awaitsGateways(v *move) (waits bool) {
+	now := m.clock()
+	if v.flushBegan != 0 && now-v.flushBegan >= flushWait {
+		return false
+	}
+	for _, id := range v.Participants {
+		willLeave := v.invited[id] || !m.leavesRoom(v.Moving)
+		if willLeave && m.flushes.awaits(id) {
+			waits, v.flushBegan = true, cmp.Or(v.flushBegan, now)
+		}
+	}
+	return waits
 }
 
 func (m *movers) leavesRoom(moving *logpb.Moving) bool {
@@ -111,27 +188,27 @@ func (m *movers) obstacle(to string) *signalpb.Error {
 
 // keepInvited leaves those people in a move's entry whom the other room has invited. Without an answer it refuses the move.
 func (m *movers) keepInvited(s *Session, entry *logpb.Entry) {
-	moving, q := entry.GetMoving(), s.question
-	s.question = nil
+	moving, v := entry.GetMoving(), s.move
+	s.move = nil
 	if !m.leavesRoom(moving) {
 		return
 	}
 	switch obstacle := m.obstacle(moving.To); {
 	case obstacle != nil:
 		room.Reject(entry, obstacle)
-	case q == nil || q.counter != entry.Event.Counter || len(q.invited) == 0:
+	case v == nil || v.counter != entry.Event.Counter || len(v.invited) == 0:
 		room.Reject(entry, unavailable(refusedOwnerBusy, "the other room does not answer"))
-	case q.refusal.GetRetryAfterMs() != 0:
-		room.Reject(entry, q.refusal)
+	case v.refusal.GetRetryAfterMs() != 0:
+		room.Reject(entry, v.refusal)
 	default:
 		result := entry.Event.GetMoveResult()
 		moving.Participants = slices.DeleteFunc(moving.Participants, func(id uint32) bool {
-			invited, answered := q.invited[id]
+			invited, answered := v.invited[id]
 			if !invited {
 				result.Moved, result.Stayed = result.Moved-1, result.Stayed+1
 			}
 			if answered && !invited {
-				result.Refused, result.Refusal = result.Refused+1, q.refusal.GetMessage()
+				result.Refused, result.Refusal = result.Refused+1, v.refusal.GetMessage()
 			}
 			return !invited
 		})
@@ -147,21 +224,21 @@ func (m *movers) hear(command *clusterpb.Command, reply func(*clusterpb.FromWork
 		if entry != nil {
 			m.journal.propose(entry)
 		}
-	} else if q := m.questions[command.Invited.GetAskedUs()]; q != nil {
-		q.note(command.Invited)
+	} else if v := m.asking[command.Invited.GetAskedUs()]; v != nil {
+		v.note(command.Invited)
 		m.tickWithin(0)
 	}
 	m.journal.after(func() { reply(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Invited{Invited: answer}}) })
 }
 
-func (q *question) note(answer *clusterpb.Invited) {
+func (v *move) note(answer *clusterpb.Invited) {
 	for _, id := range answer.Accepted {
-		q.invited[id] = true
+		v.invited[id] = true
 	}
 	for _, id := range answer.Refused {
-		q.invited[id], q.refusal = false, answer.Refusal
+		v.invited[id], v.refusal = false, answer.Refusal
 	}
-	q.sent = 0
+	v.asked = 0
 }
 
 // concernsMovers reports whether a command is a question or an answer. Those of version 5 have nothing that is known, and get an empty reply.

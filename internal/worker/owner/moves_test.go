@@ -25,7 +25,7 @@ func TestAMoveIsRefusedWhileTheOtherShardIsDownOrAnUpgradeIsUnfinished(t *testin
 		state := room.Restore(&logpb.State{Settings: &logpb.Settings{Version: c.version}})
 		m := &movers{ownership: &ownership{host: &Host{Store: halfDown{}}, state: state}}
 		entry := &logpb.Entry{Event: &signalpb.Event{}, Detail: &logpb.Entry_Moving{Moving: &logpb.Moving{To: c.to, Participants: []uint32{1}}}}
-		m.keepInvited(&Session{question: &question{invited: map[uint32]bool{1: true}}}, entry)
+		m.keepInvited(&Session{move: &move{invited: map[uint32]bool{1: true}}}, entry)
 		if forRetry := entry.Event.GetRejected().GetRetryAfterMs() > 0; forRetry != c.refused || (entry.Detail == nil) != c.refused {
 			t.Errorf("a move to %s at version %d comes to %v", c.to, c.version, entry)
 		}

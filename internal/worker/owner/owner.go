@@ -94,8 +94,8 @@ func New(host *Host, shard int, assign *clusterpb.Assign, prepared *Preparation)
 	o.transports = &transports{ownership: shared, journal: o.journal, people: o.people, media: o.media}
 	o.attendance = &attendance{ownership: shared, journal: o.journal, people: o.people}
 	o.calls = &calls{ownership: shared, journal: o.journal, audience: o.audience}
-	o.movers = &movers{ownership: shared, journal: o.journal, questions: map[int64]*question{}}
-	o.flushes = &flushes{ownership: shared, people: o.people, movers: o.movers}
+	o.flushes = &flushes{ownership: shared, people: o.people}
+	o.movers = &movers{ownership: shared, journal: o.journal, flushes: o.flushes, asking: map[int64]*move{}}
 	o.lossy = &lossy{ownership: shared, audience: o.audience, people: o.people}
 	o.requests = &requests{ownership: shared, movers: o.movers, journal: o.journal, budget: &budget{ownership: shared}, meeting: o.meeting}
 	o.recorders = &recorders{ownership: shared, journal: o.journal, meeting: o.meeting, people: o.people}
@@ -103,7 +103,7 @@ func New(host *Host, shard int, assign *clusterpb.Assign, prepared *Preparation)
 	o.reception = &reception{
 		ownership: shared, journal: o.journal, retention: o.retention, people: o.people, audience: o.audience,
 		talkers: o.talkers, qualities: o.qualities, waitingRoom: o.waitingRoom, demands: o.demands, playable: o.playable, transports: o.transports, requests: o.requests,
-		recorders: o.recorders, bots: o.bots, summaries: o.summaries, movers: o.movers, flushes: o.flushes,
+		recorders: o.recorders, bots: o.bots, summaries: o.summaries, movers: o.movers,
 	}
 	o.incoming, o.outgoing = &incomingDrain{owner: o}, &outgoingDrain{owner: o}
 	o.Post(func() {
@@ -145,7 +145,10 @@ func (o *Owner) tick() {
 				o.release(reason)
 			}
 		}
-		o.flushes.release(func(s *Session, request *signalpb.Request) { o.requests.request(s, request, false, false) })
+		o.movers.release(func(r clientRequest) {
+			defer o.intake.charge(r.asker, o.clock())
+			o.requests.request(r)
+		})
 		o.talkers.settle(now)
 		o.qualities.tick(now)
 		o.transports.postRoutes()
@@ -285,8 +288,9 @@ func (o *Owner) fromClient(s *Session, m *clusterpb.ToWorker, waited uint64) {
 	}
 	switch kind := m.Kind.(type) {
 	case *clusterpb.ToWorker_Request:
-		if o.phase == Running && !o.flushes.keep(s, kind.Request) {
-			o.requests.request(s, kind.Request, m.StoreAvailable, o.intake.sheds(p, waited))
+		request := clientRequest{Request: kind.Request, session: s, asker: p, storeHint: m.StoreAvailable, shed: o.intake.sheds(p, waited)}
+		if o.phase == Running && !o.movers.hold(request) {
+			o.requests.request(request)
 		}
 	case *clusterpb.ToWorker_Lossy:
 		if waited > behindTurns {

@@ -18,7 +18,7 @@ type people map[uint32]*person
 // person is what the owner keeps for a participant.
 type person struct {
 	flush flush
-	// held says that a request of hers waits for somebody's flush.
+	// held says that a move that she has asked for waits.
 	held       bool
 	id         uint32
 	identity   string

@@ -40,7 +40,6 @@ type reception struct {
 	recorders   *recorders
 	bots        *bots
 	movers      *movers
-	flushes     *flushes
 
 	// queue holds the sessions that wait for their turn, and parked those that wait for older records, a link or the store, or for the next tick.
 	queue, parked []*Session
@@ -119,8 +118,6 @@ func (r *reception) serve() {
 		case concernsMovers(s.command):
 			r.movers.hear(s.command, r.answerTo(s))
 		case r.movers.commandWaits(s):
-			r.park(s)
-		case r.flushes.holdsUp(s, s.command.GetChange()): //mutant:flush-movers
 			r.park(s)
 		case s.command != nil:
 			r.command(s)

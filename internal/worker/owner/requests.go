@@ -21,6 +21,15 @@ type requests struct {
 	movers  *movers
 }
 
+// clientRequest is a participant's request, with what was known when its turn came.
+type clientRequest struct {
+	*signalpb.Request
+	session *Session
+	asker   *person
+	// storeHint is her gateway's word that the store is up. shed says that the owner has no time for her.
+	storeHint, shed bool
+}
+
 func (r *requests) commitsSoon(storeHint bool) bool {
 	return r.expectsStore(storeHint) && !r.journal.backlogged() //mutant:no-backlog
 }
@@ -28,20 +37,23 @@ func (r *requests) commitsSoon(storeHint bool) bool {
 // request decides a participant's change. Even a retry can be refused here: copies sent to
 // earlier owners are in the log or fenced, those sent to this one meet the same refusal,
 // and a client that has sent one to a later owner drops this epoch's messages.
-func (r *requests) request(s *Session, request *signalpb.Request, storeHint, shed bool) {
-	p := s.person
+func (r *requests) request(request clientRequest) {
+	s, p := request.session, request.asker
 	// A counter that the log has decided is answered by the feed.
 	if !r.state.Undecided(p.id, request.Counter) {
 		return
 	}
 	refusal := &signalpb.Refusal{Counter: request.Counter, Final: true}
 	chained := request.Chain != 0
+	// A WHIP client's leave may come through any gateway, each with its own counters, and none of them takes a refusal for the end.
+	repeatableLeave := request.Change.GetLeave() != nil && room.Unsignalled(r.state.Member(p.id))
+	refusedBefore := request.Counter <= p.refused && !repeatableLeave
 	switch {
 	case chained && request.Chain < request.Counter && r.state.Undecided(p.id, request.Counter-1):
 		refusal.Error = unavailable(refusedOwnerBusy, "the request before it was refused")
-	case request.Counter > p.refused && //mutant:refusals-stand
-		r.commitsSoon(storeHint) && //mutant:change-in-outage
-		!shed:
+	case !refusedBefore && //mutant:refusals-stand
+		r.commitsSoon(request.storeHint) && //mutant:change-in-outage
+		!request.shed:
 		entry := r.state.Request(p.id, request.Counter, request.Change)
 		r.movers.keepInvited(s, entry)
 		r.budget.charge(&p.allowance, entry)
@@ -52,10 +64,10 @@ func (r *requests) request(s *Session, request *signalpb.Request, storeHint, she
 			r.journal.Together(func() { r.meeting.propose(entry) }) // A move must not commit without its departures.
 			return
 		}
-	case shed:
+	case request.shed:
 		refusal.Error = unavailable(refusedOwnerBusy, "the room is asking for more changes than its worker can make")
 	default:
-		refusal.Error = r.outage(storeHint)
+		refusal.Error = r.outage(request.storeHint)
 	}
 	p.refused = max(p.refused, request.Counter)
 	s.send(r.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Refusal{Refusal: refusal}}))

@@ -42,10 +42,8 @@ type Session struct {
 	turnedAway *signalpb.Error
 	// storeConfirmed says that its join has waited for a commit, as one must that replaces a participant.
 	storeConfirmed bool
-	// heldSince is when its move began to wait for a flush, or 0.
-	heldSince time.Duration
-	// question is for the move that waits for another room, or nil.
-	question *question
+	// move is the one that it has asked for and that waits, or nil.
+	move *move
 	// pass goes with its last message, if its participant has been moved.
 	pass *logpb.Pass
 }
