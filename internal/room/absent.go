@@ -18,12 +18,12 @@ func (s *State) decideAbsent(identity string, change *signalpb.Change) *logpb.En
 }
 
 func (d decision) aboutAbsent(identity string, change *signalpb.Change) *signalpb.Error {
-	switch {
+	switch known := d.Guest(identity) != nil || d.Departed(identity) != nil; {
 	case len(identity) > MaxIdentity:
 	case change.GetLeave() != nil:
 		d.barAbsent(identity)
 		return nil
-	case change.GetGrants() != nil && (d.Guest(identity) != nil || d.Departed(identity) != nil || d.takesFromForgotten(change.GetGrants())):
+	case change.GetGrants() != nil && (known || d.takesFromForgotten(change.GetGrants())):
 		return d.grantAbsent(identity, change.GetGrants())
 	}
 	return refuse(signalpb.Error_CODE_NOT_FOUND, "nobody in the room has the identity %s", quoted(identity))

@@ -137,7 +137,9 @@ func (m *commandMemory) find(command *clusterpb.Command, now time.Duration) *log
 	}
 	// A call with the same key and no policy has only the second id.
 	for _, id := range []uint64{command.Id, command.RestId} {
-		if first := m.byID[id]; first != nil && (first.Digest == 0 || first.UntilUs == 0 || triedUs < first.UntilUs) {
+		first := m.byID[id]
+		keyLapsed := first.GetDigest() != 0 && first.UntilUs != 0 && first.UntilUs <= triedUs
+		if first != nil && !keyLapsed {
 			return first
 		}
 	}

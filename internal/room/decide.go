@@ -321,8 +321,8 @@ func (d decision) subject(id uint32) (uint32, *signalpb.Error) {
 
 // reaches reports whether a participant exists for the actor. A hidden one does only for the admin API, and for itself.
 func (d decision) reaches(id uint32) bool {
-	m := d.members[id]
-	return m != nil && (!Hidden(m.Participant) || d.actor == nil || id == d.self || id == d.followed)
+	m, knowsHidden := d.members[id], d.actor == nil || id == d.self || id == d.followed
+	return m != nil && (knowsHidden || !Hidden(m.Participant))
 }
 
 func (d decision) mayTouchTrack(id uint32) *signalpb.Error {

@@ -57,7 +57,8 @@ func (s *State) isVisit(event *signalpb.Event) bool {
 // trackVisits takes each entry before it is applied.
 func (s *State) trackVisits(entry *logpb.Entry) {
 	knocks := beginsWait(entry.Event) && !entry.GetGuest().GetGrants().GetHidden()
-	if s.Version() >= version.SavedRooms && (knocks || s.isVisit(entry.Event) && !s.aboutBot(entry)) {
+	visits := s.isVisit(entry.Event) && !s.aboutBot(entry)
+	if s.Version() >= version.SavedRooms && (knocks || visits) {
 		s.visitedUs = entry.TimeUs
 	}
 	if counted, ok := entry.Detail.(*logpb.Entry_EmptyS); ok {

@@ -130,7 +130,7 @@ func checkTrack(track *signalpb.Track, t *signalpb.Transport) error {
 		return fmt.Errorf("the track has %v, and the transport %v", track.Encryption, t.Encryption)
 	case track.Mid == "" || len(track.Mid) > MaxLabel:
 		return fmt.Errorf("a MID has 1 to %d bytes", MaxLabel)
-	case len(track.Layers) == 0 || len(track.Layers) > MaxLayers || audio && len(track.Layers) > 1:
+	case len(track.Layers) == 0, len(track.Layers) > MaxLayers, audio && len(track.Layers) > 1:
 		return fmt.Errorf("video has 1 to %d layers, and audio has one", MaxLayers)
 	case attributesSize(track.Attributes) > MaxTrackNotes:
 		return tooLong("the track's set of attributes", attributesSize(track.Attributes), MaxTrackNotes)

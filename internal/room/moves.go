@@ -86,7 +86,8 @@ func (d decision) showOrHide(m *logpb.Member, change *signalpb.GrantsChange) *si
 func (d decision) changesVisibility(change *signalpb.GrantsChange) *logpb.Member {
 	id := cmp.Or(change.GetParticipant(), d.self)
 	m := d.members[id]
-	if change.Hidden == nil || !d.grants.GetModerate() || !d.reaches(id) && !m.GetHasWritten() || *change.Hidden == Hidden(m.Participant) {
+	mayChange := d.grants.GetModerate() && (d.reaches(id) || m.GetHasWritten())
+	if change.Hidden == nil || !mayChange || *change.Hidden == Hidden(m.Participant) {
 		return nil
 	}
 	return m
@@ -110,7 +111,8 @@ func (s *State) owedByMovers() (entries []*logpb.Entry) {
 	var leaving []uint32
 	for id, m := range s.members {
 		principal := s.members[m.Credentials.GetTransport().GetReceivesFor()]
-		if m.MovingTo != nil || Tethered(m) && principal != nil && principal.MovingTo != nil {
+		servesMover := Tethered(m) && principal != nil && principal.MovingTo != nil
+		if m.MovingTo != nil || servesMover {
 			leaving = append(leaving, id)
 		}
 	}
@@ -145,8 +147,8 @@ func (s *State) passOf(m *logpb.Member, to string, nowUs int64) *logpb.Pass {
 // opensDoor is OpensDoor, but also takes a pass of version 5, which has no invitation. It is surely for this meeting if none has ended in its life.
 func (s *State) opensDoor(pass *logpb.Pass, now time.Duration) bool {
 	uninvited := pass != nil && !pass.Invited && !joining.LeadsBack(pass)
-	lastEnd := s.history().Ended
-	return s.OpensDoor(pass) || uninvited && (lastEnd == nil || lastEnd.TimeUs < (now-joining.MoveLife).Microseconds())
+	endedLately := s.history().Ended.GetTimeUs() > max(now-joining.MoveLife, 0).Microseconds()
+	return s.OpensDoor(pass) || uninvited && !endedLately
 }
 
 // TakeMovers decides another room's question. The entry is nil if it changes nothing.

@@ -94,8 +94,10 @@ func (s *State) RecorderLacks(r *logpb.Recording) bool {
 		}
 	}
 	for id, track := range s.tracks {
-		needed := r.Shown.Format == recording.Tracks && cmp.Or(r.Shown.Track, id) == id ||
-			r.Shown.Format != recording.Tracks && (track.Codec == signalpb.Codec_CODEC_OPUS || encrypted(track))
+		needed := track.Codec == signalpb.Codec_CODEC_OPUS || encrypted(track)
+		if r.Shown.Format == recording.Tracks {
+			needed = cmp.Or(r.Shown.Track, id) == id
+		}
 		if needed && !track.Muted && !subscribed[id] {
 			return true
 		}

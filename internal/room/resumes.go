@@ -30,7 +30,8 @@ func (s *State) Forked(resume *clusterpb.Resumption) bool {
 		}
 	}
 	// A position in an earlier meeting may be of an earlier log.
-	return (s.Lost(served, resume.Position) || s.tenures.lack(resume.Served, resume.ServedBy)) && (meeting == 0 || !s.MeetingID().Follows(meeting))
+	earlierMeeting := meeting != 0 && s.MeetingID().Follows(meeting)
+	return !earlierMeeting && (s.Lost(served, resume.Position) || s.tenures.lack(resume.Served, resume.ServedBy))
 }
 
 // Invites reports whether a secret's holder, whose feed is lost, may be told to join again.
@@ -64,14 +65,14 @@ func (s *State) WhyGone(resume *clusterpb.Resumption) *signalpb.Error {
 // that session, or an end that came after it, or if the session's gateway does not speak for it.
 func (s *State) Recover(resume *clusterpb.Resumption) *logpb.Entry {
 	meeting := epochs.Epoch(resume.Life)
-	ended := s.ShowsEnd(meeting)
 	// A join whose answer an earlier era lost was repeated with the same secret, so the log may have only the first of its two sessions.
 	first := s.Suspended(joining.HashSecret(resume.Secret))
-	known := s.knows(resume.Secret) && (first == nil || first.Removed || first.Life >= resume.Life) //mutant:second-stay
-	if !resume.Recoverable ||                                                                       //mutant:recoverable
-		!s.BeforeEra(meeting) || //mutant:before-era
-		ended || //mutant:recover-after-end
-		known || s.Recovered(resume.Life, resume.Participant) {
+	isSameSession := first == nil || first.Removed || first.Life >= resume.Life
+	known := s.knows(resume.Secret) && isSameSession //mutant:second-stay
+	mayBeLost := resume.Recoverable &&               //mutant:recoverable
+		s.BeforeEra(meeting) && //mutant:before-era
+		!s.ShowsEnd(meeting) //mutant:recover-after-end
+	if !mayBeLost || known || s.Recovered(resume.Life, resume.Participant) {
 		return nil
 	}
 	session := &logpb.Former{Life: resume.Life, Participant: resume.Participant, Interrupted: joining.HashStart(joining.HashSecret(resume.Secret))}

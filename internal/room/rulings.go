@@ -77,7 +77,8 @@ func (s *State) reclaim(m *logpb.Member, changes map[string]string) {
 // addsRulings reports whether rule would make or lengthen a ruling.
 func addsRulings(m *logpb.Member, changes map[string]string, byAdmin bool) bool {
 	for key, value := range changes {
-		if ruling := m.Rulings[key]; ruling == nil && byAdmin || ruling != nil && len(value) > len(ruling.Value) {
+		ruling := m.Rulings[key]
+		if makes, lengthens := ruling == nil && byAdmin, ruling != nil && len(value) > len(ruling.Value); makes || lengthens {
 			return true
 		}
 	}

@@ -49,6 +49,8 @@ func (s *State) saving(command *clusterpb.Command) *logpb.Saving {
 	return &logpb.Saving{Saved: saved}
 }
 
+func deletesSaved(entry *logpb.Entry) bool { return entry.Saving != nil && entry.Saving.Saved == nil }
+
 // settingsOnly returns a copy without the timeline.
 func settingsOnly(saved *logpb.Saved) *logpb.Saved {
 	return &logpb.Saved{Metadata: saved.GetMetadata(), Policy: saved.GetPolicy(), ExpectedSize: saved.GetExpectedSize()}

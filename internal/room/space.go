@@ -119,7 +119,7 @@ func (s *State) checkAgainst(space Space, entry *logpb.Entry) *signalpb.Error {
 	if event.GetGranted() != nil {
 		mostDecided += grantsReserve
 	}
-	ends := barred != "" || event.GetEnded() != nil || entry.Saving != nil && entry.Saving.Saved == nil
+	ends := barred != "" || event.GetEnded() != nil || deletesSaved(entry)
 	grows := event.GetJoined() != nil || beginsWait(event) || event.GetAttributes() != nil || event.GetPublished() != nil
 	const limit = signalpb.Error_CODE_LIMIT
 	switch {
@@ -142,8 +142,8 @@ func (s *State) checkAgainst(space Space, entry *logpb.Entry) *signalpb.Error {
 
 // hasRoomForKey reports whether the log can remember another idempotency key, and forget none that has yet to lapse.
 func (s *State) hasRoomForKey(reserved bool, now time.Duration) bool {
-	used := s.commands.keyedSize
-	return used < maxKeyed || reserved && used < maxKeyed+keyedReserve || s.commands.oldestKeyLapsed(now.Microseconds())
+	fits := s.commands.keyedSize < maxKeyed || reserved && s.commands.keyedSize < maxKeyed+keyedReserve
+	return fits || s.commands.oldestKeyLapsed(now.Microseconds())
 }
 
 // barredBy returns the identity whose tokens an event keeps out, or "".

@@ -20,7 +20,8 @@ func Question(command *clusterpb.Command) *clusterpb.Locate {
 		Room: command.Room, Create: command.Create || command.Restore != nil || command.Invite != nil, ExpectedSize: command.GetExpectedSize(),
 		KeepAnswer: command.Digest != 0 && !namesMeeting(command),
 	}
-	question.Wake = !command.Create && !namesMeeting(command) && (command.Delete || sets(command) || removes(command))
+	outlastsMeetings := command.Delete || sets(command) || removes(command)
+	question.Wake = !command.Create && !namesMeeting(command) && outlastsMeetings
 	question.WakeKeeps = question.Wake && !command.Delete
 	question.WakeCanWait = question.Wake && sets(command) && !closes(nil, command.Change.GetPolicy())
 	return question
@@ -29,11 +30,13 @@ func Question(command *clusterpb.Command) *clusterpb.Locate {
 // target returns what a command acts on, or why there is nothing for it to act on.
 func (s *State) target(command *clusterpb.Command) (target, *signalpb.Error) {
 	t := s.history()
+	configuredSince, exists := isRepeat(command) && since(t.Configured, command), s.saved != nil || !s.Ended()
+	sameMeeting := !s.begunSince(command) && !since(t.Ended, command)
 	switch readmit := command.Change.GetReadmit(); {
 	// Its caller cannot have meant to lift a lock that came later.
-	case isRepeat(command) && since(t.Configured, command) && s.opens(command): //mutant:stale-unlock
+	case configuredSince && s.opens(command): //mutant:stale-unlock
 		return target{}, outdated(command, "the room's settings have changed")
-	case isRepeat(command) && since(t.Configured, command) && command.Delete && (s.saved != nil || !s.Ended()):
+	case configuredSince && command.Delete && exists:
 		return target{}, outdated(command, "the room's settings have changed")
 	case readmit != nil && s.removedAfter(readmit.Identity, command): // A fresh try would lift it, so none is invited.
 		return target{}, overtaken("the identity has been removed")
@@ -42,14 +45,15 @@ func (s *State) target(command *clusterpb.Command) (target, *signalpb.Error) {
 	case namesMeeting(command):
 		return s.targetOfNamed(command)
 	// A removal outlasts its meeting, so it can be lifted in any later one, or between them.
-	case readmit != nil && (!s.begunSince(command) && !since(t.Ended, command) ||
+	case readmit != nil && (sameMeeting ||
 		!s.RemovedSince(readmit.Identity, command.FirstTriedUs)): //mutant:later-removal
 		return target{meeting: true}, nil
 	}
 
 	forRoom := command.Delete || sets(command) && !s.wasDetached(command)
 	// The first setting of a meeting that nobody has come to is what saves the room.
-	wouldSave := forRoom && !command.Delete && since(t.Ended, command) && !since(t.Configured, command)
+	endedUnset := since(t.Ended, command) && !since(t.Configured, command)
+	wouldSave := forRoom && !command.Delete && endedUnset
 	outlastsMeeting := s.saved != nil && (forRoom || removes(command))
 	switch begun := s.begunSince(command); {
 	case begun && outlastsMeeting: // A 404 would say that the room is gone.
@@ -78,12 +82,15 @@ func (s *State) targetOfNamed(command *clusterpb.Command) (target, *signalpb.Err
 // targetOfCreate takes a command that asks for a meeting. It is for the one that ran at its first try, or else for the next.
 func (s *State) targetOfCreate(command *clusterpb.Command) (target, *signalpb.Error) {
 	t := s.history()
-	laterRuns := since(t.Ended, command) && !s.Ended() //mutant:create-later
+	started, ended, configured := since(t.Started, command), since(t.Ended, command), since(t.Configured, command)
+	crossed := started || ended
+	laterRuns := ended && !s.Ended() //mutant:create-later
 	// An unsaved room's earlier meetings leave no trace, so settings that are newer than the call must stand for them.
-	overruled := isRepeat(command) && since(t.Configured, command) && (since(t.Started, command) || since(t.Ended, command))
+	overruled := isRepeat(command) && configured && crossed
 	// The timeline does not say whether a meeting that is over was temporary.
-	unsure := isRepeat(command) && since(t.Ended, command) && (since(t.Started, command) || s.wasDetached(command))
-	deleted := since(t.Configured, command) && s.saved == nil && s.Ended()
+	mayBeTemporary := started || s.wasDetached(command)
+	unsure := isRepeat(command) && ended && mayBeTemporary
+	deleted := configured && s.saved == nil && s.Ended()
 	switch {
 	case unsure && s.Ended():
 		return target{}, outdated(command, "its meeting has ended")
@@ -102,7 +109,8 @@ func (s *State) targetOfCreate(command *clusterpb.Command) (target, *signalpb.Er
 // Somebody who comes while a call is undecided does not keep it from being saved.
 func (s *State) wasDetached(command *clusterpb.Command) bool {
 	t := s.history()
-	return t.Detached != nil && !since(t.Detached, command) && (!s.Ended() || since(t.Ended, command)) //mutant:for-meeting
+	wasRunning := !s.Ended() || since(t.Ended, command)
+	return t.Detached != nil && !since(t.Detached, command) && wasRunning //mutant:for-meeting
 }
 
 // begunSince reports whether a meeting has begun since the first try of a command that names none.
@@ -114,7 +122,8 @@ func (s *State) begunSince(command *clusterpb.Command) bool {
 	// A position says nothing of a later log, and an epoch does. The people whom a new era
 	// put out come back by themselves, so a command that names no track follows them.
 	found, namesTrack := epochs.Epoch(command.Life), command.Change.GetMute() != nil || command.Change.GetUnpublish() != nil
-	return since(started, command) || found != 0 && s.MeetingID().Follows(found) && (namesTrack || !s.GoesOn(found))
+	laterMeeting, followsPeople := found != 0 && s.MeetingID().Follows(found), !namesTrack && s.GoesOn(found)
+	return since(started, command) || laterMeeting && !followsPeople
 }
 
 // removedAfter reports whether an identity was removed after a command's first try. No position tells that.
@@ -149,7 +158,8 @@ func (s *State) opens(command *clusterpb.Command) bool {
 
 // closes reports whether a policy has a lock or a waiting room that the one before it lacks.
 func closes(before, after *signalpb.Policy) bool {
-	return after.GetLocked() && !before.GetLocked() || after.GetWaitingRoom() && !before.GetWaitingRoom()
+	locks := after.GetLocked() && !before.GetLocked()
+	return locks || after.GetWaitingRoom() && !before.GetWaitingRoom()
 }
 
 func namesMeeting(command *clusterpb.Command) bool { return command.Life != 0 && !command.LifeImplied }

@@ -75,7 +75,7 @@ func (s *State) trackTimeline(entry *logpb.Entry) {
 	if configures(entry) {
 		t.Configured = now() //mutant:note-configured
 	}
-	if deletes := configures(entry) && entry.Saving != nil && entry.Saving.Saved == nil; deletes {
+	if configures(entry) && deletesSaved(entry) {
 		s.ApplyRevocation(entry.TimeUs)
 	}
 }

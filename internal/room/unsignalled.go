@@ -101,7 +101,8 @@ func numbering(t *signalpb.Transport) []*uint32 {
 // mayReceive reports whether a participant may subscribe, as far as that depends on the one whom she receives for.
 func (s *State) mayReceive(m *logpb.Member) bool {
 	principal := m.GetCredentials().GetTransport().GetReceivesFor()
-	return principal == 0 || !Tethered(m) || !Hidden(m.Participant) || s.members[principal].GetCredentials().GetGrants().GetSubscribe()
+	isSecondConnection := principal != 0 && Tethered(m) && Hidden(m.Participant)
+	return !isSecondConnection || s.members[principal].GetCredentials().GetGrants().GetSubscribe()
 }
 
 // owedByReceivers returns the entries that make second connections follow their participants' departures and

@@ -76,11 +76,12 @@ func (s *State) choose(m *logpb.Member, slot, shown uint32, candidates []*signal
 	var best *signalpb.Track
 	var bestRank []int64
 	for _, track := range candidates {
-		if !media.Plays(t, track.Codec) || !fits(m, slot, track) || !media.Readable(t, track) || track.Viewers != nil {
+		if playable := media.Plays(t, track.Codec) && media.Readable(t, track); !playable || !fits(m, slot, track) || track.Viewers != nil {
 			continue
 		}
 		talked := talking[track.Participant]
-		takesTurn := !talksOn && talked >= turnAfter || talked >= interruptAfter && held-talked > turnAfter
+		interrupts := talked >= interruptAfter && held-talked > turnAfter
+		takesTurn := interrupts || !talksOn && talked >= turnAfter
 		// Of several screens the newest wins, and so it does of several talkers.
 		screen := rank(track.Source == signalpb.Source_SOURCE_SCREEN) * int64(track.Id)
 		own := []int64{

@@ -56,7 +56,8 @@ func (m *Meetings) Recovered(meeting uint64, id uint32) bool {
 
 // MayHaveLost reports that a meeting is from an earlier generation, and that the log shows no end of it.
 func (m *Meetings) MayHaveLost(meeting Epoch) bool {
-	return meeting != 0 && (meeting > m.endedIn || m.Continues()) && meeting.Generation() < m.epoch.Generation()
+	showsNoEnd := meeting > m.endedIn || m.Continues()
+	return meeting != 0 && showsNoEnd && meeting.Generation() < m.epoch.Generation()
 }
 
 // EndedInThisEra reports whether the last end came in the store's present era, and was not that era's own doing.

@@ -86,6 +86,7 @@ func (e *Entrance) Late(secret []byte, meeting epochs.Epoch, admission *clusterp
 	if LeadsBack(admission.GetPass()) && e.meetings.Over(meeting) && e.meetings.GoesOn(meeting) {
 		meeting = 0 // Her pass names the meeting as it was before the new era, and would do so at every try.
 	}
+	isGuest := func() bool { return meeting != 0 && (e.Guest(identity) != nil || e.Waited(secret, admission)) }
 	switch {
 	case superseded && (meeting == 0 || e.meetings.GoesOn(meeting)):
 		return JoinedElsewhere()
@@ -104,7 +105,7 @@ func (e *Entrance) Late(secret []byte, meeting epochs.Epoch, admission *clusterp
 	case overtaken > 0:
 		return refuse(signalpb.Error_CODE_REJOIN, "the identity has just joined on another connection")
 	case asked < e.arrivals.GetHorizonUs() && //mutant:join-horizon
-		!admission.GetCarriedOver() && (meeting == 0 || e.Guest(identity) == nil && !e.Waited(secret, admission)):
+		!admission.GetCarriedOver() && !isGuest():
 		return JoinTooOld()
 	}
 	return nil

@@ -42,7 +42,8 @@ func (e *Entrance) CredibleLead(entry *logpb.Entry, leadUs int64) int64 {
 func (e *Entrance) noteToken(token HeldToken, nowUs int64) {
 	aheadUs := token.GetIssuedUs() - nowUs
 	isFirst := e.issuerAheadUs == 0 && e.present.Version() >= version.IssuerLead
-	if nowUs != 0 && token.GetIssuedUs() != 0 && (isFirst || aheadUs > e.issuerAheadUs) {
+	bothDated := nowUs != 0 && token.GetIssuedUs() != 0
+	if bothDated && (isFirst || aheadUs > e.issuerAheadUs) {
 		e.issuerAheadUs = aheadUs
 	}
 }

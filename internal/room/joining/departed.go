@@ -70,12 +70,14 @@ func outsider(m *logpb.Member) bool {
 
 // insider reports whether a record, which may be nil, takes its identity past a lock and the waiting room.
 func insider(f *logpb.Former) bool {
-	return f != nil && !f.Removed && (!f.Outsider || shown(f.Override))
+	admitted := !f.GetOutsider() || shown(f.Override)
+	return f != nil && !f.Removed && admitted
 }
 
 // shown reports whether an override has brought a hidden participant on stage, which admits her.
 func shown(o *logpb.Override) bool {
-	return o.GetSigned().GetHidden() && o.Change != nil && o.Change.Hidden != nil && !*o.Change.Hidden
+	setsHidden := o.GetChange() != nil && o.Change.Hidden != nil
+	return o.GetSigned().GetHidden() && setsHidden && !*o.Change.Hidden
 }
 
 // Departure returns the record of a member's session as it would end now, for the caller to complete.

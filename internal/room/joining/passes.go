@@ -47,7 +47,8 @@ func ended(pass *logpb.Pass, meeting uint64, id uint32) bool {
 
 // BelongsTo reports whether a pass began a session of this room, or ended it. The session may be nil.
 func BelongsTo(pass *logpb.Pass, session *logpb.Former) bool {
-	return session.GetPass() == PassID(pass) || session != nil && LeadsBack(pass) && ended(pass, session.Life, session.Participant)
+	endedIt := session != nil && LeadsBack(pass) && ended(pass, session.Life, session.Participant)
+	return endedIt || session.GetPass() == PassID(pass)
 }
 
 // PassLapsed reports whether a join shows only a pass whose time is up. A gateway has judged one of version 5.

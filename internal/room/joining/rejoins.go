@@ -84,10 +84,12 @@ func (e *Entrance) checkPrevious(identity string, previous *signalpb.PreviousSta
 		order = cmp.Compare(last.Participant, previous.Participant)
 	}
 	// A guest has no id. Whoever had been in the meeting, and was not removed, would not have waited.
-	afterWait := order == 0 && previous.Participant == 0 && last.GetParticipant() != 0 && !last.Outsider
+	wasGuest, gotIn := previous.Participant == 0, last.GetParticipant() != 0 && !last.Outsider
+	afterWait := order == 0 && wasGuest && gotIn
 	// A guest came with a token that any removal before her wait had let pass.
-	removedSince := order > 0 || order == 0 && previous.Participant != 0 || afterWait && last.Unanswered
-	logLacksIt := previous.Participant != 0 && (last == nil || order < 0)
+	sameOrLater := order > 0 || order == 0 && !wasGuest
+	removedSince := sameOrLater || afterWait && last.Unanswered
+	logLacksIt := !wasGuest && (last == nil || order < 0)
 	switch {
 	case previous.Life != 0 && !e.meetings.GoesOn(epochs.Epoch(previous.Life)):
 		return e.whyOver(epochs.Epoch(previous.Life))

@@ -42,7 +42,8 @@ func exempt(grants *signalpb.Grants) bool { return grants.GetModerate() || grant
 
 // MakesWait reports whether a policy keeps a guest with some grants in the waiting room.
 func MakesWait(policy *signalpb.Policy, grants *signalpb.Grants) bool {
-	return grants.GetWait() || !exempt(grants) && (policy.GetWaitingRoom() || policy.GetLocked())
+	shut := policy.GetWaitingRoom() || policy.GetLocked()
+	return grants.GetWait() || shut && !exempt(grants)
 }
 
 // Admitted reports whether an identity has passed the door of this meeting: it was let in as a guest, or has been in the roster.
@@ -54,7 +55,8 @@ func (e *Entrance) Admitted(identity string) bool {
 // Screen applies the policy to a join with some grants, and reports whether it must wait. Somebody who was sent here passes the door.
 func (e *Entrance) Screen(secret []byte, admission *clusterpb.Admission, grants *signalpb.Grants, sentHere bool) (wait bool, refusal *signalpb.Error) {
 	identity := admission.Participant.Identity
-	lockedOut := e.policy.GetLocked() && !exempt(grants) && e.Guest(identity) == nil && e.people.of(identity).place == 0
+	cameBeforeLock := e.Guest(identity) != nil || e.people.of(identity).place != 0
+	lockedOut := e.policy.GetLocked() && !exempt(grants) && !cameBeforeLock
 	known := sentHere || e.Admitted(identity)
 	switch {
 	case admission.Transport.GetJob() != 0: // The app has sent for this bot.

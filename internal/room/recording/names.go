@@ -1,6 +1,9 @@
 package recording
 
-import "strings"
+import (
+	"strings"
+	"unicode"
+)
 
 // A finished recording has its description in ResultFile. PlaylistFile is that of the format HLS.
 const (
@@ -12,7 +15,7 @@ const (
 func PlainName(text string) string {
 	const longest = 64
 	text = strings.Map(func(r rune) rune {
-		if 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z' || '0' <= r && r <= '9' || r == '-' {
+		if plain := unicode.IsLetter(r) || unicode.IsDigit(r) || r == '-'; plain && r <= unicode.MaxASCII {
 			return r
 		}
 		return '_'

@@ -102,7 +102,8 @@ func isOver(r *logpb.Recording) bool { return Over(r.Shown.State) }
 
 // Vacant reports whether a recording needs a recorder, and has none. One that has no part to finish needs none.
 func Vacant(r *logpb.Recording) bool {
-	return r.Holder == 0 && (Running(r.Shown.State) || r.Shown.State == Finishing && r.Part > 0)
+	hasPartToFinish := r.Shown.State == Finishing && r.Part > 0
+	return r.Holder == 0 && (Running(r.Shown.State) || hasPartToFinish)
 }
 
 // Find returns the recording that has an id, or nil.

@@ -20,7 +20,8 @@ const (
 
 // Check says why no room would start this recording, if none would.
 func Check(wish *signalpb.StartRecording) error {
-	switch format := wish.GetFormat(); {
+	format := wish.GetFormat()
+	switch makesOneFile := format == MP4 || SoundOnly(format) || wish.GetTrack() != 0; {
 	case !slices.Contains([]string{MP4, HLS, RTMP, M4A, Ogg, Tracks}, format):
 		return errors.New("the format must be mp4, hls, rtmp, m4a, ogg or tracks")
 	case (format == RTMP) != (len(wish.SealedUrl) > 0):
@@ -31,7 +32,7 @@ func Check(wish *signalpb.StartRecording) error {
 		return errors.New("the height must be 360, 540, 720 or 1080")
 	case wish.Track != 0 && format != Tracks:
 		return errors.New("only the format tracks takes a track")
-	case wish.Name != "" && format != MP4 && !SoundOnly(format) && wish.Track == 0:
+	case wish.Name != "" && !makesOneFile:
 		return errors.New("only a recording that makes one file takes a name")
 	case PlainName(wish.Name) != wish.Name:
 		return errors.New("a name has up to 64 ASCII letters, digits, - and _, and does not begin with -")

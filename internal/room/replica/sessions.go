@@ -55,9 +55,9 @@ func (j *Journal) Session(secret []byte, meeting epochs.Epoch, after, through ui
 			continue
 		}
 		for _, session := range news.ended {
-			// One that an older build logged names no meeting.
-			later := meeting != 0 && epochs.MeetingID(session.Life).Follows(meeting) || session.Life == 0 && pastEnd
-			if later || joining.HashStart(session.SecretHash) != joining.HashStart(hash) {
+			later := meeting != 0 && epochs.MeetingID(session.Life).Follows(meeting)
+			mayBeLater := session.Life == 0 && pastEnd // One that an older build logged names no meeting.
+			if later || mayBeLater || joining.HashStart(session.SecretHash) != joining.HashStart(hash) {
 				continue
 			}
 			if subtle.ConstantTimeCompare(session.SecretHash, hash) == 1 {

@@ -149,8 +149,12 @@ func (o *Owner) runIfIdle(from *Session, task func()) (ran bool) {
 		return false
 	}
 	defer o.endTurn()
-	if o.phase != Running || len(o.people)*int(o.journal.Last()-o.journal.Committed()+1) > briefWork || !o.idle() ||
-		from != nil && !from.unbound() && o.intake.overShare(from.person) {
+	if o.phase != Running || !o.idle() {
+		return false
+	}
+	brief := len(o.people)*int(o.journal.Last()-o.journal.Committed()+1) <= briefWork
+	overShare := from != nil && !from.unbound() && o.intake.overShare(from.person)
+	if !brief || overShare {
 		return false
 	}
 	o.timeTurn()

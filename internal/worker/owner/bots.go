@@ -135,8 +135,9 @@ func (b *bots) note(entry *logpb.Entry) {
 		b.log.Info("job changed", "dispatch", job.Dispatch, "job", job.Shown.Id, "state", job.Shown.State, "server", job.Shown.Server, "problem", job.Shown.Problem)
 	}
 	list, event := b.state.Agents(), entry.Event
-	switch arrival := event.GetJoined() != nil || event.GetPublished() != nil || entry.GetCreated(); {
-	case entry.GetAgents() != nil, arrival && b.mentioned == 0 && !list.Begun() && b.hasAutomaticAgent():
+	arrival := event.GetJoined() != nil || event.GetPublished() != nil || entry.GetCreated()
+	switch untouched := b.mentioned == 0 && !list.Begun(); {
+	case entry.GetAgents() != nil, arrival && untouched && b.hasAutomaticAgent():
 		b.eagerUntil = b.clock() + eagerFor
 		b.tickWithin(0)
 	case arrival && list.Snapshot() != nil:

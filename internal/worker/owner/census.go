@@ -93,8 +93,9 @@ func (o *Owner) countPerson(h *headcount, p *person, now time.Duration) {
 	case len(p.sessions) > 0:
 		// A client whose checks arrive has found this worker, even if it answers no nomination.
 		_, checked := p.peer.Checks()
+		stillRelayed := p.relayed && p.peer.LastHeard() > p.routed+ReachPatience/2
 		if checked == 0 && //mutant:checks-arrive
-			now-p.routed > ReachPatience && p.relayed && p.peer.LastHeard() > p.routed+ReachPatience/2 {
+			now-p.routed > ReachPatience && stillRelayed {
 			h.stranded++
 		}
 	}

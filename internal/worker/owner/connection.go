@@ -139,6 +139,7 @@ func (c *connection) unanswered(p *person) bool {
 // away reports whether a silence means that nothing can arrive from the participant.
 func (c *connection) away(p *person, sends bool, now time.Duration) bool {
 	sign := p.lastSign()
+	wasSending := sends && c.current(now) && c.up.packets > minLost
 	switch silence := now - sign; {
 	case silence < awayAfter:
 		return false
@@ -146,7 +147,7 @@ func (c *connection) away(p *person, sends bool, now time.Duration) bool {
 		return true // Her signalling and her media stopped together.
 	case p.relayed && p.peer.LastHeard() == 0:
 		return false // Her checks go to the last owner.
-	case sends && c.current(now) && c.up.packets > minLost && sign-p.peer.LastRTP() < midStream:
+	case wasSending && sign-p.peer.LastRTP() < midStream:
 		return true
 	default:
 		return c.level == signalpb.Quality_LEVEL_AWAY || silence > mediaSilence || c.unanswered(p)
@@ -185,9 +186,10 @@ var levelNames = [...]string{"good", "fair", "poor", "away"}
 // describe is what the admin API shows.
 func (c *connection) describe(p *person, now time.Duration) *signalpb.Connection {
 	d := &signalpb.Connection{Participant: p.id, Quality: levelNames[c.level], Signalling: len(p.sessions) > 0, Paused: p.paused, Path: c.path}
-	switch {
 	// A first connection is given time, whatever the room is told meanwhile.
-	case !p.connected() && (c.level != signalpb.Quality_LEVEL_AWAY || d.Signalling && c.earlierSign == 0 && !c.warned):
+	isFirst := d.Signalling && c.earlierSign == 0 && !c.warned
+	switch {
+	case !p.connected() && (c.level != signalpb.Quality_LEVEL_AWAY || isFirst):
 		d.Quality = "connecting"
 	case c.level == signalpb.Quality_LEVEL_AWAY:
 	case c.unmeasured(p, now):

@@ -81,7 +81,9 @@ func (d *outgoingDrain) pastDeadline() bool {
 // inquire has the store repeat its Revoke while no handoff is under way. The drain may
 // have failed, and the room's next owner may have no way to say so.
 func (d *outgoingDrain) inquire(now time.Duration) {
-	if o := d.owner; o.phase == Replaced && d.transfer == nil && now-max(d.inquired, o.since) >= TickInterval/2 && o.storeUp() {
+	o := d.owner
+	awaitsSuccessor, due := o.phase == Replaced && d.transfer == nil, now-max(d.inquired, o.since) >= TickInterval/2
+	if awaitsSuccessor && due && o.storeUp() {
 		d.inquired = now
 		o.toStore(Release(o.name, o.epoch, clusterpb.Release_REASON_RECLAIM))
 	}

@@ -83,7 +83,8 @@ func (l *guestList) encode(waiting []*signalpb.Guest) *clusterpb.FromWorker {
 func (l *guestList) tell(sessions ...*Session) int {
 	var to []*Session
 	for _, s := range sessions {
-		if !s.unbound() && !s.behind && s.person.grants().GetModerate() && s.guestList != l.message {
+		moderates := !s.unbound() && s.person.grants().GetModerate()
+		if moderates && !s.behind && s.guestList != l.message {
 			to = append(to, s)
 		}
 	}

@@ -49,8 +49,9 @@ func (l *lossy) relay(from *person, message *signalpb.LossyMessage) {
 	burst := room.LossyDeliveries / 8
 	burst += int(int64(burst) * int64(min(l.clock()-from.lossyPassed, time.Second)) / int64(time.Second))
 	deliveries, roomOver := l.deliveries.with(recipients, room.LossyDeliveries, burst, l.clock())
+	tooLarge, forNobody := len(message.Topic)+len(message.Data) > room.MaxLossy, message.To != 0 && to == nil
 	switch {
-	case !room.MaySend(from.grants()) || len(message.Topic)+len(message.Data) > room.MaxLossy || message.To != 0 && to == nil:
+	case !room.MaySend(from.grants()) || tooLarge || forNobody:
 		lossyInvalid.Inc()
 	case senderOver > 0:
 		lossySenderRate.Inc()
@@ -84,7 +85,8 @@ func (l *lossy) send(message *signalpb.LossyMessage, to []*person) {
 	pass := func(g *Gateway, candidates []*Session) {
 		m.Sessions = m.Sessions[:0]
 		for _, s := range candidates {
-			if s.person.id != message.From && !s.behind && (to != nil || room.MayRead(s.person.grants())) {
+			mayRead := to != nil || room.MayRead(s.person.grants())
+			if s.person.id != message.From && !s.behind && mayRead {
 				m.Sessions = append(m.Sessions, s.id)
 			}
 		}

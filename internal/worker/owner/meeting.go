@@ -152,7 +152,11 @@ func (m *meeting) longSince(awake time.Duration) bool {
 func (m *meeting) timedOut() bool {
 	deserted := m.longSince(m.held)
 	timeout, since := m.state.EmptyTimeout()
-	return timeout == 0 && deserted || timeout != 0 && m.clock() >= since+timeout && (deserted || m.awake-m.held >= timeout)
+	if timeout == 0 {
+		return deserted
+	}
+	peopleCouldCome := deserted || m.awake-m.held >= timeout
+	return m.clock() >= since+timeout && peopleCouldCome
 }
 
 // logWait lets the next owner go on with the wait for people. It leaves that one a step, since somebody may be on her way.
@@ -208,8 +212,9 @@ func (m *meeting) tick() (_ clusterpb.Release_Reason, release bool) {
 	}
 	// An ended meeting's log is deleted once nothing depends on it. If its name is wanted
 	// before that, the log is claimed again and the next meeting goes on in it.
-	needed := m.clock() < m.state.NeededUntil() || m.state.DropKeys(m.clock()) != nil || m.state.KeepsInvitations() ||
+	awaitsMovers := m.state.KeepsInvitations() ||
 		m.state.KeepsPasses() //mutant:pass-keeps-log
+	needed := awaitsMovers || m.clock() < m.state.NeededUntil() || m.state.DropKeys(m.clock()) != nil
 	switch owes := m.webhooks.owes(); {
 	case !owes && m.longSince(max(m.held, m.used)) && !needed:
 	case m.wanted == 0, owes && m.clock()-m.wanted < endedPatience:

@@ -39,7 +39,8 @@ func (g *MemoryGauge) Short() bool { return g.shortage.Load() != nil }
 // worsen returns a shard's shortage, or the worker's own if that is worse.
 func (g *MemoryGauge) worsen(shard *clusterpb.Shortage) *clusterpb.Shortage {
 	own := g.shortage.Load()
-	if own == nil || shard.GetSevere() || shard.GetResource() != "" && !own.Severe {
+	shardIsWorse := shard.GetSevere() || shard.GetResource() != "" && !own.GetSevere()
+	if own == nil || shardIsWorse {
 		return shard
 	}
 	return &clusterpb.Shortage{Resource: own.Resource, Severe: own.Severe, SavedFull: shard.GetSavedFull()}

@@ -243,5 +243,6 @@ func (v *move) note(answer *clusterpb.Invited) {
 
 // concernsMovers reports whether a command is a question or an answer. Those of version 5 have nothing that is known, and get an empty reply.
 func concernsMovers(command *clusterpb.Command) bool {
-	return command != nil && command.Id == 0 && command.Change == nil && !command.Create && command.Restore == nil
+	asksForChange := command.GetChange() != nil || command.GetCreate() || command.GetRestore() != nil
+	return command != nil && command.Id == 0 && !asksForChange
 }

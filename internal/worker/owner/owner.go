@@ -376,7 +376,8 @@ func (o *Owner) revoke(m *clusterpb.Revoke) {
 	claim, epoch := m.Claim, epochs.Epoch(o.epoch)
 	// If the store kept the log, the successor logs the end.
 	newEra := max(m.Era, epochs.EraOf(claim)) > epoch.Generation()
-	if newEra && (claim == nil || claim.Cause == logpb.Claim_CAUSE_CREATED) && o.phase < Relaying {
+	logLost := claim == nil || claim.Cause == logpb.Claim_CAUSE_CREATED
+	if newEra && logLost && o.phase < Relaying {
 		o.webhooks.announceReset()
 	}
 	drained := claim.GetCause() == logpb.Claim_CAUSE_DRAINED && epochs.Before(claim) == epoch

@@ -141,7 +141,8 @@ func (a *attendance) absenceToLog(p *person, window time.Duration) uint32 {
 // needsNewTransport reports that a client's SSRCs have changed, or that it has no keys though it has had time for a handshake here.
 // It had then begun one with an earlier owner, and will not begin again.
 func (a *attendance) needsNewTransport(p *person) bool {
-	return p.hasRotated() || !p.keyed && p.routed == 0 && a.awake-p.absentSince > handshake.Timeout
+	lostHandshake := !p.keyed && p.routed == 0 && a.awake-p.absentSince > handshake.Timeout
+	return p.hasRotated() || lostHandshake
 }
 
 // mayBeThere reports that nothing shows somebody with keys to have gone. Logged is the last such verdict.

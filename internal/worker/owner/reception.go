@@ -93,7 +93,8 @@ func (r *reception) serve() {
 		r.queue[0], r.queue = nil, r.queue[1:]
 		// An outage or a partition may have kept a drain's successor from hearing of its claim. Slots
 		// must then go on rotating here, which takes a way to the clients.
-		fallback := r.phase == Replaced && s.resume != nil && (s.resume.Fallback || !r.storeUp()) //mutant:fallback-resume
+		successorInDoubt := r.phase == Replaced && (s.resume.GetFallback() || !r.storeUp())
+		fallback := s.resume != nil && successorInDoubt //mutant:fallback-resume
 		if r.phase == Running && !s.command.GetInspect() {
 			r.startServing()
 		}
@@ -277,10 +278,11 @@ func (r *reception) resume(s *Session) bool {
 	if p != nil && resume.Position == 0 && room.Unsignalled(r.state.Member(p.id)) {
 		resume.Position = r.journal.Committed()
 	}
+	earlierMeeting := resume.Life != 0 && r.state.MeetingID().Follows(epochs.Epoch(resume.Life)) //mutant:resume-meeting
 	switch {
 	case r.state.Forked(resume):
 		r.inviteBack(s, "the store has lost changes that this client may have seen")
-	case p == nil || !p.holds(resume.Secret) || resume.Life != 0 && r.state.MeetingID().Follows(epochs.Epoch(resume.Life)): //mutant:resume-meeting
+	case p == nil || !p.holds(resume.Secret) || earlierMeeting:
 		r.turnAway(s)
 	case r.state.Member(p.id) == nil && r.state.TimedOut(resume.Secret):
 		r.park(s) // Its own departure in the feed would end the client, which is to join again.

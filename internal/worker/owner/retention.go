@@ -161,7 +161,8 @@ func (h *retention) wantsSnapshot() bool {
 	j := h.journal
 	// An ended meeting's log no longer grows, and its older records must go all the same.
 	due := h.awake >= h.snapshotDue && (j.Last() != h.position || j.SizeAfter(0) > 0)
-	return (due || h.slowToLoad()) && h.whole() || h.overgrown()
+	wanted := due || h.slowToLoad()
+	return wanted && h.whole() || h.overgrown()
 }
 
 // slowToLoad reports that a new snapshot would spare a successor at least half as much as it costs

@@ -143,7 +143,8 @@ func (s *summaries) note(from *Session, report *signalpb.Report) {
 
 func (s *summaries) tick(now time.Duration) {
 	var due []*logpb.Tally
-	mayLog := s.phase == Running && now-s.logged >= tallyInterval && s.storeUp() && s.shortage() == nil && !s.journal.backlogged()
+	storeHasRoom := s.storeUp() && s.shortage() == nil && !s.journal.backlogged()
+	mayLog := s.phase == Running && now-s.logged >= tallyInterval && storeHasRoom
 	for id, p := range s.people {
 		s.sample(p, now)
 		s.judge(p, now-evidenceWait)

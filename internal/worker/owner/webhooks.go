@@ -59,7 +59,8 @@ func (h *webhooks) owed() (position uint64) {
 
 // owes reports whether the app may have yet to hear of something in the log.
 func (h *webhooks) owes() bool {
-	return h.waiting() || h.owed() != 0 || h.queue != nil && (h.queue.Lost() != 0 || h.state.KeepsLosses())
+	owesLoss := h.queue != nil && (h.queue.Lost() != 0 || h.state.KeepsLosses())
+	return h.waiting() || h.owed() != 0 || owesLoss
 }
 
 // need widens a need for older records to cover the webhooks that are owed.
