@@ -34,7 +34,7 @@ It also asked for a limit on restarts. We kept none for a bot that has joined: a
 
 - The first build refused every bot's offer. A rule against naming a job in a new transport also caught the extension of the bot's own.
 - `lantern dev` did not pass `/agent` on, so no bot could register with the URL that it prints (2814).
-- A frozen bot that woke was told to join again, as anybody is who has timed out. Its SDK then tried for 48 s. It is now told to stop.
+- A frozen bot that woke was told to join again, as anybody is who has timed out. Its SDK then tried for 48 s. It is now told to stop. That held in three runs of four: in the other it had tried to resume first, which now gets the same answer.
 
 ## Figures
 

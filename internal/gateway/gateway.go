@@ -135,8 +135,13 @@ func run(ctx context.Context, cfg Config, open func(context.Context, net.Listene
 
 	api := admin.Handler(admin.Config{Gateway: cfg.Name, Store: g.store, Verify: g.verify, Trust: trust, Command: g.command, Sealer: g.credentials})
 	prepare := func(r *http.Request, claims access.Claims) error { return roomservice.Prepare(api, r, claims) }
+	command := func(ctx context.Context, m *clusterpb.Command) (*clusterpb.FromWorker, error) {
+		return g.command(ctx, m, nil)
+	}
+	dispatcher := dispatch.New(ctx, dispatch.Config{Keys: g.tokenKeys, Store: g.store, Command: command, Hold: g.hold})
 	g.livekit, err = rtc.NewServer(rtc.Config{
 		Keys: g.tokenKeys, Opener: g.opener, Sealer: g.credentials, Prepare: prepare, Version: g.version, Isolated: g.health.isolated.Load, Hold: g.hold,
+		JobLost: dispatcher.JobLost,
 	})
 	if err != nil {
 		return err
@@ -146,10 +151,7 @@ func run(ctx context.Context, cfg Config, open func(context.Context, net.Listene
 	mux.HandleFunc("POST /v1/signal", g.takeBeacon)
 	whip.Register(mux, whip.Config{Verify: g.verify, Opener: g.opener})
 	g.livekit.Register(mux)
-	command := func(ctx context.Context, m *clusterpb.Command) (*clusterpb.FromWorker, error) {
-		return g.command(ctx, m, nil)
-	}
-	mux.Handle("GET /agent", dispatch.New(ctx, dispatch.Config{Keys: g.tokenKeys, Store: g.store, Command: command, Hold: g.hold}))
+	mux.Handle("GET /agent", dispatcher)
 	mux.Handle("/v1/", api)
 	services := map[string]twirp.Service{"RoomService": roomservice.Service, "AgentDispatchService": roomservice.Dispatches, "Egress": egress.Service}
 	mux.Handle("/twirp/", twirp.Handler(twirp.Config{Keys: g.tokenKeys, API: api, Services: services}))

@@ -95,7 +95,7 @@ var mutants = []mutant{
 	{"a bot that timed out has not finished", TestOnlyABotThatWasLostIsReplaced, "expectation", edits{mutate.True("lost-bot-unfinished")}},
 	{"an attempt with no bot is given up", TestAJobWhoseBotsNeverJoinFails, "expectation", edits{mutate.False("silent-bot")}},
 	{"a bot is no person", TestABotTakesNoSeatAndKeepsNoMeetingGoing, "expectation", edits{mutate.False("bots-are-no-people")}},
-	{"jobs end with their meeting", TestABotTakesNoSeatAndKeepsNoMeetingGoing, "expectation", edits{mutate.Skip("jobs-end")}},
+	{"jobs end with their meeting", TestAMeetingTakesItsFirstDispatchesOnce, "expectation", edits{mutate.Skip("jobs-end")}},
 	{"a meeting takes its first dispatches once", TestAMeetingTakesItsFirstDispatchesOnce, "expectation", edits{mutate.False("first-dispatches-once")}},
 	{"the agent with no name comes only in place of those", TestAMeetingTakesItsFirstDispatchesOnce, "expectation", edits{mutate.False("automatic-once")}},
 	{"a silent recorder is replaced", TestARecorderThatIsReplacedCanChangeNothing, "expectation", edits{mutate.False("silent-recorder")}},

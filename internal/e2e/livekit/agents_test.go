@@ -111,35 +111,40 @@ func TestAnAgentsJobOutlivesItsBotItsGatewayAndItsWorker(t *testing.T) {
 
 	from = time.Now()
 	s.check(syscall.Kill(first.pid, syscall.SIGKILL))
-	second := server.next("a bot's crash", from, replaceBound)
-	s.captions(second)
+	running := server.next("a bot's crash", from, replaceBound)
+	s.captions(running)
 
-	from = time.Now()
-	s.check(syscall.Kill(second.pid, syscall.SIGSTOP))
-	third := server.next("a bot's freeze", from, replaceBound)
-	s.check(syscall.Kill(second.pid, syscall.SIGCONT))
-	server.sees(from, 1, fmt.Sprint("disconnected ", second.pid))
-	if took := time.Since(third.at); took > replaceBound {
-		t.Errorf("the bot that woke was told after %v", took)
-	}
-	s.captions(third)
-	if late := s.host.since(third.at, "data "+second.identity); late != nil {
-		t.Errorf("a bot that was replaced has sent %v", late)
+	// One that wakes soon reads why it must stop. One that wakes after its ping's timeout tries to resume first.
+	for _, longer := range []time.Duration{0, 3 * time.Second} {
+		frozen := running
+		from = time.Now()
+		s.check(syscall.Kill(frozen.pid, syscall.SIGSTOP))
+		running = server.next("a bot's freeze", from, replaceBound)
+		time.Sleep(longer)
+		s.check(syscall.Kill(frozen.pid, syscall.SIGCONT))
+		server.sees(from, 1, fmt.Sprint("disconnected ", frozen.pid))
+		if took := time.Since(running.at) - longer; took > replaceBound {
+			t.Errorf("the bot that woke was told after %v", took)
+		}
+		s.captions(running)
+		if late := s.host.since(running.at, "data "+frozen.identity); late != nil {
+			t.Errorf("a bot that was replaced has sent %v", late)
+		}
 	}
 
 	// One machine has the bot, its server and its gateway.
 	spare, gateway := s.serve(url, s.key(), "captions", livekitpb.Job_JT_ROOM), s.serving(cluster.Gateway)
-	group, err := syscall.Getpgid(third.pid)
+	group, err := syscall.Getpgid(running.pid)
 	s.check(err)
 	from = time.Now()
 	s.check(syscall.Kill(-group, syscall.SIGKILL))
 	s.check(gateway.Kill())
-	fourth := spare.next("the crash of a bot, its server and its gateway", from, replaceBound)
-	s.captions(fourth)
+	last := spare.next("the crash of a bot, its server and its gateway", from, replaceBound)
+	s.captions(last)
 
 	from = time.Now()
 	a.gets(fmt.Sprintf(`deleteDispatch %q, "studio"`, dispatch.ID))
-	spare.sees(from, 1, fmt.Sprint("disconnected ", fourth.pid))
+	spare.sees(from, 1, fmt.Sprint("disconnected ", last.pid))
 	a.gets(`listDispatch "studio"`, "[]")
 }
 

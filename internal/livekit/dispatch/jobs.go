@@ -52,6 +52,12 @@ func (d *Dispatcher) report(room string, report *clusterpb.AgentReport) *cluster
 	return reply.GetAgentAnswer()
 }
 
+// JobLost reports whether a room's owner says that no job has a holder.
+func (d *Dispatcher) JobLost(room string, holder uint64) bool {
+	answer := d.report(room, &clusterpb.AgentReport{Kind: &clusterpb.AgentReport_Launch{Launch: &clusterpb.JobLaunch{Holder: holder}}})
+	return answer != nil && answer.GetState() == ""
+}
+
 // look follows a room's mention of a vacancy.
 func (d *Dispatcher) look(vacancy *clusterpb.AgentVacancy) {
 	name, wanted := vacancy.GetRoom(), vacancy.GetKind()

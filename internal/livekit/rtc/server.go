@@ -52,6 +52,8 @@ type Config struct {
 	Version func(room string) uint32
 	// Isolated reports that other gateways reach the store, and this one does not.
 	Isolated func() bool
+	// JobLost reports that a room has no job with a holder.
+	JobLost func(room string, holder uint64) bool
 	// Hold counts a request's connection as a client's, until it is closed.
 	Hold func(*http.Request) (closed func())
 }
@@ -182,8 +184,11 @@ func (s *Server) resume(w http.ResponseWriter, r *http.Request, h *hello) {
 	if s.noteLimit.Allow() {
 		slog.Info("resume failed", "protocol", "livekit", "room", h.claims.Video.Room, "identity", h.claims.Subject, "why", err)
 	}
-	// With no word, a client tries again.
-	if !errors.Is(err, context.DeadlineExceeded) {
+	switch {
+	case errors.Is(err, context.DeadlineExceeded): // With no word, a client tries again.
+	case h.isBot() && s.JobLost(h.claims.Video.Room, h.claims.Job): // It would try to join for most of a minute.
+		sock.send(stop(livekitpb.DisconnectReason_CONNECTION_TIMEOUT, "").message())
+	default:
 		sock.send(rejoin(livekitpb.DisconnectReason_STATE_MISMATCH, "").message())
 	}
 	sock.close()
