@@ -140,7 +140,7 @@ func (c *client) resume(m *signalpb.Resume) (name string, hello session.Hello, p
 	}
 	hello = session.Hello{
 		Secret: m.GetSecret(), Life: m.GetLife(), Participant: m.GetParticipant(), Position: m.GetPosition(),
-		SSRCs: m.GetSsrcs(), Sequence: m.GetTransportSequence(),
+		SSRCs: m.GetSsrcs(), Sequence: m.GetTransportSequence(), Probe: m.GetProbe(),
 	}
 	c.g.openTicket(m.GetRoom(), m.GetTicket(), &hello)
 	if hello.Ticket != nil {

@@ -158,6 +158,23 @@ func TestARejoinMakesNoRoom(t *testing.T) {
 	})
 }
 
+// Her own gateway has advised her to try others, and is the only one that can speak for her.
+func TestAProbeIsNotToldThatItsSessionIsLostWhileAnEraIsNew(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		c, _ := r.enter("r", 1)
+		r.store.delete("r")
+		time.Sleep(3 * time.Second)
+		r.store.newEra()
+		time.Sleep(time.Second)
+		probe := func(m *signalpb.Resume) { m.Probe = true }
+		c.resume(r.url, probe).closed(signalpb.Error_CODE_RESUME)
+		// The rig's clock begins long before eras count.
+		r.store.skewUs.Store((time.Until(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)) + time.Minute).Microseconds())
+		time.Sleep(time.Second)
+		c.resume(r.url, probe).lost(t)
+	})
+}
+
 func TestANewEraRecoversASleeperOnlyIfNothingSurvived(t *testing.T) {
 	for name, c := range map[string]struct {
 		founded, newGateway bool
@@ -234,6 +251,21 @@ func TestAChangeOfShardsInvitesNobody(t *testing.T) {
 			inRig(t, 1, func(_ *testing.T, r *rig) { r.reshard(2, firstIsLost).resume(r.url).closed(want) })
 		})
 	}
+}
+
+// The name's next meeting begins in the added shard, whose log cannot know what became of hers.
+func TestAMeetingThatItsShardHasLostIsNotSaidToHaveEnded(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		c := r.reshard(2, false)
+		r.store.delete(c.last.GetRoom())
+		r.store.newEra()
+		time.Sleep(time.Second)
+		r.join(c.last.GetRoom(), false)
+		r.workers[0].nextAttach()
+		back := c.resume(r.url)
+		r.workers[0].nextAttach().tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Closed{Closed: joining.MeetingEnded()}})
+		back.lost(t)
+	})
 }
 
 func TestARejoinMakesNoRoomInAShardThatWasJustAdded(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/gateway/session"
-	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -96,8 +95,7 @@ func (n *notifier) assess(now time.Time, r *localRoom, s *survey) session.Notice
 	case !available && owner.vouches(r.shard()):
 		return session.Notice{}
 	case v == shardCutOff:
-		hearsNobody := s.byShard[r.shard()].allLost() && n.g.store.Health(r.shard()) == shards.Unreachable
-		return session.Notice{Wait: outage(v.reason()), Advise: true, Evict: cutOffMessage, MayBeDown: !s.vouched[r.shard()] && !hearsNobody}
+		return session.Notice{Wait: outage(v.reason()), Advise: true, Evict: cutOffMessage, MayBeDown: !s.vouched[r.shard()]}
 	case v.unsure(), v == shardDown && s.byShard[r.shard()].lost() > 0:
 		// The room may have moved to a worker that cannot be heard from here.
 		return session.Notice{Wait: outage(v.reason()), Advise: true}

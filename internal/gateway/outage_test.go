@@ -185,11 +185,13 @@ func TestAGatewayCutOffFromTheStoreKeepsOnlyWhomItCanServe(t *testing.T) {
 	})
 }
 
+// Every other server may be lost, and a new era then takes back only those whose connection has held.
 func TestAGatewayThatHearsNobodyTakesNoClients(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
 		c, _ := r.enter("r", 1)
 		r.cutOff(0)
-		c.evicted("cannot reach the store")
+		c.advised()
+		c.adviceWithin(5 * time.Second)
 		if _, response, err := websocket.Dial(t.Context(), r.url+"/v1/signal", &websocket.DialOptions{HTTPClient: r.http}); err == nil || response.StatusCode != http.StatusServiceUnavailable { //nolint:bodyclose // The library closes it.
 			t.Errorf("a new connection got %v, %v", response, err)
 		}

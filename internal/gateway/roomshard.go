@@ -58,6 +58,15 @@ func (r *localRoom) noteTicket(hello session.Hello) {
 	}
 }
 
+func (r *localRoom) EraStart(store uint64) uint64 {
+	for shard := range r.g.store.Count() {
+		if uint64(r.g.store.StoreID(shard)) == store {
+			return r.g.rooms.eraStart[shard].Load()
+		}
+	}
+	return 0
+}
+
 // find returns the last shard whose directory lists a room, or noShard. It needs the lock of all rooms.
 func (rs *rooms) find(name string) (int, directory.Owner) {
 	for _, shard := range slices.Backward(rs.g.store.Chain(name)) {

@@ -120,7 +120,7 @@ func (g *Gateway) report() {
 
 func (g *Gateway) linkTo(sw *Worker) *simConn {
 	if !g.links[sw].open() && !sw.dead {
-		near, far := g.w.link(&g.process, &sw.process, ms)
+		near, far := g.w.linkServers(&g.process, &sw.process, ms)
 		g.links[sw] = near
 		sw.serve(far)
 		listen(near, g.hear)
@@ -143,7 +143,7 @@ func (g *Gateway) tell(owner *logpb.Claim, m *clusterpb.Command, answered func(*
 		return
 	}
 	sw := g.w.workerOf(owner.Owner)
-	near, far := g.w.link(&g.process, &sw.process, ms)
+	near, far := g.w.linkServers(&g.process, &sw.process, ms)
 	sw.serve(far)
 	listen(near, func(reply *clusterpb.FromWorker) {
 		near.Close()
@@ -306,6 +306,8 @@ func (h simHost) Lost(owner *logpb.Worker) bool {
 func (simHost) Ticket(claim *logpb.Claim) []byte           { return mustMarshal(claim) }
 func (simHost) Pass(pass *logpb.Pass) []byte               { return mustMarshal(pass) }
 func (simHost) Relays(string) []*signalpb.IceServer        { return nil }
+func (h simHost) EraStart(uint64) uint64 { return h.Store().EraStart }
+
 func (h simHost) Jitter(limit time.Duration) time.Duration { return h.r.g.w.upTo(limit) }
 
 type simChannel struct {

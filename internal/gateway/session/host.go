@@ -18,6 +18,8 @@ import (
 type Host interface {
 	// Store describes the room's shard.
 	Store() Store
+	// EraStart returns the first epoch of the present era in the shard that has a store's id, or 0.
+	EraStart(store uint64) uint64
 	// Locate asks the store a question, whose answer goes to [Room.Located].
 	Locate(*clusterpb.Locate)
 	// Subscribe opens a channel to a worker. It returns nil if the link is down.

@@ -54,12 +54,32 @@ func (s *Session) fromOtherStore(store Store) bool {
 	return storeid.ID(s.storeID).Conflicts(storeid.ID(store.ID))
 }
 
+// lostByItsShard reports that the room's name has passed to another shard, and that the meeting's own has begun an era since.
+// The meeting may then have run until that, whatever the other shard says.
+func (s *Session) lostByItsShard() bool {
+	host, epoch := s.room.host, cmp.Or(s.served.GetEpoch(), s.life)
+	return s.fromOtherStore(host.Store()) && epoch != 0 && epoch < host.EraStart(s.storeID)
+}
+
 // recoverable reports that a resume may be added to a log which a new era has left without it. A client that has been
 // attached on this connection would have been told if its stay had ended. Any other may have slept through that,
 // and is believed only if nothing is left that could speak for anybody, since every call would end otherwise.
 func (s *Session) recoverable(store Store) bool {
-	young := epochs.Epoch(store.EraStart).Generation() >= epochs.GenerationAt(time.Unix(0, int64(store.Clock-joining.RecoveryTime)))
+	young := store.eraBeganWithin(joining.RecoveryTime)
 	return !s.joining() && (s.attachment > 0 || store.NothingSurvived && young && s.storeID != 0 && s.storeID == store.ID)
+}
+
+func (store Store) eraBeganWithin(age time.Duration) bool {
+	return epochs.Epoch(store.EraStart).Generation() >= epochs.GenerationAt(time.Unix(0, int64(store.Clock-age)))
+}
+
+// vouchingTime is how long after a new era every gateway that reaches it has spoken for its clients.
+const vouchingTime = 10 * time.Second
+
+// mayBeRecoveredElsewhere reports that the client only tries this gateway, and keeps a connection to one that may be about to speak for it.
+func (s *Session) mayBeRecoveredElsewhere() bool {
+	store := s.room.host.Store()
+	return s.probe && !s.joining() && s.attachment == 0 && s.fromEarlierEra(store) && store.eraBeganWithin(vouchingTime)
 }
 
 // awaitsRecovery reports that a room must be made for the session if the store has none.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -302,6 +303,12 @@ func (s *Session) finish(last *signalpb.ServerMessage) {
 		last = Goodbye(s.unverified)
 	} else if s.withdrawn && last.GetClosed().GetCode() == signalpb.Error_CODE_UNAUTHENTICATED {
 		last = Goodbye(Failure(signalpb.Error_CODE_GONE, "the join was withdrawn"))
+	}
+	if last.GetClosed().GetEnded() && s.lostByItsShard() {
+		last = Goodbye(joining.SessionLost())
+	}
+	if last.GetClosed().GetLost() && s.mayBeRecoveredElsewhere() {
+		last = Goodbye(Failure(signalpb.Error_CODE_RESUME, "the store has just begun a new era: keep to your last gateway"))
 	}
 	if s.cannotRejoin && last.GetClosed().GetCode() == signalpb.Error_CODE_REJOIN { //mutant:old-client
 		// Its join would pass for a newcomer's, and could undo a removal or enter another meeting.
