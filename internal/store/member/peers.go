@@ -56,12 +56,11 @@ type distances struct{ sync.Map }
 const maxDistance = 500 * time.Millisecond
 
 // within adds to a peer's time to answer what the way to the furthest takes. A request on a new connection makes three round trips.
+// Every address that was ever dialled counts, since the one that is asked may be new.
 func (p *peers) within(timeout time.Duration) time.Duration {
 	var furthest time.Duration
-	for _, address := range p.addresses {
-		if roundTrip, ok := p.distances.Load(address); ok {
-			furthest = max(furthest, roundTrip.(time.Duration))
-		}
+	for _, roundTrip := range p.distances.Range {
+		furthest = max(furthest, roundTrip.(time.Duration))
 	}
 	way := 3 * min(furthest, maxDistance) //mutant:peer-distance
 	return timeout + way

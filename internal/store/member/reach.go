@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lanternwork/lantern/internal/store/replication"
 )
 
@@ -17,6 +19,9 @@ const reachEvery = 100 * time.Millisecond
 
 // errSuperseded travels as text, at the end of the leader's refusal.
 var errSuperseded = errors.New("another machine has taken this node's place; stop one of the two")
+
+// rivalTimeout is longer than a survey's, since a rival's silence is taken for its absence.
+const rivalTimeout = 500 * time.Millisecond
 
 // checkApplicant runs on the leader, before it adds a node. Two machines under one
 // name would otherwise unseat each other for ever.
@@ -27,13 +32,17 @@ func (m *Member) checkApplicant(ctx context.Context, current replication.Members
 			addresses = append(addresses, s.Address)
 		}
 	}
+	var asking errgroup.Group
 	for _, address := range addresses {
-		rival, err := m.peers.at(map[string]string{request.Name: address}).ask(ctx, quickSurvey, request.Name, statusPath, nil)
-		if err == nil && rival.ID != request.ID && rival.Phase == running && current.Has(rival.ID) {
-			return fmt.Errorf("%s is running at %s: %w", request.Name, address, errSuperseded)
-		}
+		asking.Go(func() error {
+			rival, err := m.peers.at(map[string]string{request.Name: address}).ask(ctx, rivalTimeout, request.Name, statusPath, nil)
+			if err == nil && rival.ID != request.ID && rival.Phase == running && current.Has(rival.ID) {
+				return fmt.Errorf("%s is running at %s: %w", request.Name, address, errSuperseded)
+			}
+			return nil
+		})
 	}
-	return nil
+	return asking.Wait()
 }
 
 // checkReplaced says why a node must not ask a leader for its name's vote, or is nil. Its disk once had that vote, and

@@ -1,15 +1,34 @@
 package member
 
 import (
+	"context"
 	"maps"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/link/memnet"
+	"github.com/lanternwork/lantern/internal/store/virtualtime"
 )
 
 func TestSupersededMachineStopsAndSaysWhy(t *testing.T) {
 	t.Parallel()
-	s := startStore(t, 3)
+	supersede(t, startStore(t, 3))
+}
+
+func TestASecondNodeOfOneNameIsRefusedAcrossRegions(t *testing.T) {
+	t.Parallel()
+	virtualtime.Test(t, func(t *testing.T) {
+		network := new(memnet.Network)
+		network.SetRoundTrip(120 * time.Millisecond) // Twice over, since each node is behind a proxy.
+		supersede(t, newStoreOn(link.WithDialer(context.Background(), network), t, 3, network.NewAddress).begin())
+	})
+}
+
+// supersede moves a node to a new machine, and then starts the old one again.
+func supersede(t *testing.T, s *testStore) {
 	era, n := s.era(), s.followers()[0]
 	kill(n)
 	old := n.cfg
@@ -20,7 +39,7 @@ func TestSupersededMachineStopsAndSaysWhy(t *testing.T) {
 	s.checkWhole(era, s.nodes...)
 
 	runs := n.runs.Load()
-	m, err := Start(t.Context(), old)
+	m, err := Start(s.network, old)
 	if err == nil {
 		m.Close()
 	}
