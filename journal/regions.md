@@ -30,6 +30,6 @@ One run each, on a shared machine, with a round trip of 70 ms.
 
 ## Not done
 
-- The seeded simulation has no distance between servers. `lantern sim` has, by proxies, which do not show TCP's slow start.
+- `lantern sim` adds distance by proxies, which do not show TCP's slow start. The seeded simulation adds it to every link between servers, in `TestRandomSchedulesAcrossRegions`.
 - A gateway that is far from every node refused changes for 95 ms when the round trip leapt to 400 ms. One that is near a node refused none.
 - A shard's ceiling at such distances is not measured.

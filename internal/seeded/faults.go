@@ -21,8 +21,12 @@ var (
 
 // New starts four workers, two gateways, and a call of three for each of the
 // settings. Nil stands for a room that is made as in production.
-func New(seed uint64, settings ...*logpb.Settings) *World {
+func New(seed uint64, settings ...*logpb.Settings) *World { return newAcross(0, seed, settings...) }
+
+// newAcross is New with a one-way delay between any two servers.
+func newAcross(distance time.Duration, seed uint64, settings ...*logpb.Settings) *World {
 	w := emptyWorld(seed)
+	w.distance = distance
 	w.Store = newStore(w)
 	for range 4 {
 		w.addWorker()
@@ -383,16 +387,21 @@ func (w *World) Finish() {
 }
 
 // RandomRun plays the schedule of a seed, with the faults that inject draws.
-func RandomRun(seed uint64, inject func(*World)) *World { return randomRun(seed, 0, inject) }
+func RandomRun(seed uint64, inject func(*World)) *World { return randomRun(seed, 0, 0, inject) }
 
 // RandomRunWithStandbys is RandomRun in which all clients, or half of them, keep a pair to their standby.
 func RandomRunWithStandbys(seed uint64, inject func(*World)) *World {
-	return randomRun(seed, []float64{1, 1, 0.5}[seed%3], inject)
+	return randomRun(seed, []float64{1, 1, 0.5}[seed%3], 0, inject)
 }
 
-func randomRun(seed uint64, controlled float64, inject func(*World)) *World {
+// RandomRunAcrossRegions is RandomRun with servers that are 12 or 35 ms apart.
+func RandomRunAcrossRegions(seed uint64, inject func(*World)) *World {
+	return randomRun(seed, 0.5, []time.Duration{12 * ms, 35 * ms, 35 * ms}[seed%3], inject)
+}
+
+func randomRun(seed uint64, controlled float64, distance time.Duration, inject func(*World)) *World {
 	kinds := []*logpb.Settings{ShortBlocks, LongJumps, ShortBlocks, nil}
-	w := New(seed, kinds[seed%4], kinds[seed/4%4])
+	w := newAcross(distance, seed, kinds[seed%4], kinds[seed/4%4])
 	w.Controlled = controlled
 	w.loss, w.jitter = pick(w, 0, 0.005), pick(w, 0, 4*ms)
 	w.Run(w.upTo(pick(w, 300*ms, 4*time.Second)))

@@ -303,10 +303,10 @@ func (h simHost) Lost(owner *logpb.Worker) bool {
 	return sw.dead || sw.paused
 }
 
-func (simHost) Ticket(claim *logpb.Claim) []byte           { return mustMarshal(claim) }
-func (simHost) Pass(pass *logpb.Pass) []byte               { return mustMarshal(pass) }
-func (simHost) Relays(string) []*signalpb.IceServer        { return nil }
-func (h simHost) EraStart(uint64) uint64 { return h.Store().EraStart }
+func (simHost) Ticket(claim *logpb.Claim) []byte    { return mustMarshal(claim) }
+func (simHost) Pass(pass *logpb.Pass) []byte        { return mustMarshal(pass) }
+func (simHost) Relays(string) []*signalpb.IceServer { return nil }
+func (h simHost) EraStart(uint64) uint64            { return h.Store().EraStart }
 
 func (h simHost) Jitter(limit time.Duration) time.Duration { return h.r.g.w.upTo(limit) }
 

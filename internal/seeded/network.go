@@ -15,6 +15,8 @@ type simConn struct {
 	in      *process
 	other   *simConn
 	latency time.Duration
+	// distance is added to the time of each message, with no jitter.
+	distance time.Duration
 	// busy is when the last message arrives, and nothing arrives after cut.
 	busy, cut time.Duration
 	receive   func([]byte)
@@ -41,6 +43,13 @@ func (w *World) link(a, b *process, latency time.Duration) (near, far *simConn) 
 	if b.dead {
 		far.Close()
 	}
+	return near, far
+}
+
+// linkServers is link for two servers, which may be in different regions.
+func (w *World) linkServers(a, b *process, latency time.Duration) (near, far *simConn) {
+	near, far = w.link(a, b, latency)
+	near.distance, far.distance = w.distance, w.distance
 	return near, far
 }
 
@@ -121,7 +130,7 @@ func (c *simConn) write() {
 func (c *simConn) carry(data []byte) {
 	w := c.w
 	w.note(uint64(len(data)))
-	at := max(c.busy, w.Now+c.held()+c.latency/2+w.upTo(c.latency))
+	at := max(c.busy, w.Now+c.held()+c.distance+c.latency/2+w.upTo(c.latency))
 	c.busy = at
 	w.after(at-w.Now, c.other.in, func() {
 		if at <= c.cut && c.other.open() {
@@ -161,10 +170,10 @@ func (c *simConn) holdUp(length, patience time.Duration) {
 }
 
 func (c *simConn) closeAfter(linger time.Duration) {
-	c.cut = c.w.Now + linger
+	c.cut = c.w.Now + c.distance + linger
 	close(c.done)
 	c.w.after(0, c.in, func() { c.closed() })
-	c.w.after(c.held()+linger+1, c.other.in, c.other.Close)
+	c.w.after(c.held()+c.distance+linger+1, c.other.in, c.other.Close)
 }
 
 // held returns for how long a partition holds back what is sent now. Only links among workers and gateways are held.

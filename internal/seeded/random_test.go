@@ -35,6 +35,10 @@ func TestRandomSchedulesWithStandbys(t *testing.T) {
 	playSeeds(t, func(seed uint64) *World { return RandomRunWithStandbys(seed, (*World).StrikeStandby) }, "checks of P6")
 }
 
+func TestRandomSchedulesAcrossRegions(t *testing.T) {
+	playSeeds(t, func(seed uint64) *World { return RandomRunAcrossRegions(seed, (*World).Inject) }, "checks of P6", "changes acknowledged")
+}
+
 func TestRandomSchedulesOfMeetings(t *testing.T) { playSeeds(t, RandomMeetings, "meetings") }
 
 // These are the random meetings, with a policy that changes while copies of joins are on their way.

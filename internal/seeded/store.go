@@ -278,7 +278,7 @@ func (c *simShards) dial() {
 	if s.term == nil || c.isolated || c.in.dead {
 		return
 	}
-	near, far := s.w.link(c.in, &s.process, ms)
+	near, far := s.w.linkServers(c.in, &s.process, ms)
 	term, peer := s.term, &lead.Peer{Link: far, Hello: c.hello}
 	c.served, s.nextLeaderHeartbeat = far, 0
 	listen(far, func(m *clusterpb.ToStore) {

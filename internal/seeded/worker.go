@@ -193,7 +193,7 @@ func (sw *Worker) crowd(full int) { sw.Plane.PartitionSize = 1 + full<<10 }
 func (sw *Worker) dial(l *handoff.Link) {
 	w, old := sw.w, sw.w.workerOf(l.Peer)
 	w.Seen["links between workers"]++
-	near, far := w.link(&sw.process, &old.process, 2*ms)
+	near, far := w.linkServers(&sw.process, &old.process, 2*ms)
 	sw.dialled = append(sw.dialled, near)
 	sw.holdUpIfLate(near)
 	tap := &handoffTap{simConn: near, rooms: map[uint32]string{}}
@@ -225,7 +225,7 @@ func (sw *Worker) askGateway(m *clusterpb.Evictions) {
 	if g.shards.isolated || g.far != sw.far {
 		return
 	}
-	near, far := w.link(&g.process, &old.process, ms)
+	near, far := w.linkServers(&g.process, &old.process, ms)
 	old.serve(far)
 	sw.holdUpIfLate(near)
 	w.after(5*ms, &g.process, func() { near.Send(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Evictions{Evictions: m}}) })

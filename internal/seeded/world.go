@@ -43,6 +43,8 @@ type World struct {
 	// loss is the share of datagrams dropped, and jitter their largest extra delay.
 	loss   float64
 	jitter time.Duration
+	// distance is the one-way delay between any two servers.
+	distance time.Duration
 	// Controlled is the share of new transports that keep a pair to their standby, and let workers nominate.
 	Controlled float64
 	// chatty has clients ask for changes all the time.
