@@ -160,7 +160,7 @@ These are the decisions that the rest builds on, in the order in which to read t
 - [The relay](relay.md)
 - [WHIP and WHEP](whip.md)
 - [LiveKit's clients](livekit.md), and [its room service and webhooks](livekit-server.md)
-- [A LiveKit client's call moves between gateways](moving-calls.md), [acknowledging only what has committed](acknowledging-commits.md), and [what an ordinary app expects](livekit-features.md)
+- [A LiveKit client's call moves between gateways](moving-calls.md), [acknowledging only what has committed](acknowledging-commits.md), [simulated phones](simulated-phones.md), and [what an ordinary app expects](livekit-features.md)
 - [Frozen relays and gateways](frozen-processes.md)
 - [The browser SDK](browser.md)
 - [Keeping a gateway, and finding another](client-signalling.md)

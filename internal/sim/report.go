@@ -180,6 +180,7 @@ func writeFault(w io.Writer, f check.FaultReport, when string) {
 		f.Do, f.Target, when, f.Affected, f.LostPackets, f.Keyframes)
 	writeDistribution(w, "gap", f.Gap)
 	writeDistribution(w, "audio gap", f.AudioGap)
+	writeDistribution(w, "slowest packet", f.PacketDelay)
 	writeDistribution(w, "their gap with no fault", f.ControlGap)
 	writeExperience(w, f.Experience)
 	writeDistribution(w, "until 90% of the bitrate", f.BitrateBack)

@@ -17,7 +17,7 @@ const noFault, firstPicture = -1, -2
 func (t *trial) judgeGaps(p *Participant, gaps []gap) {
 	worst, calm := map[int]gap{}, time.Duration(0)
 	for _, g := range gaps {
-		if g.lead+g.length < noticeableGap || touches(g.Span, t.failed) {
+		if g.lead+g.length < noticeableGap || touches(g.Span, t.failed) || t.waitedForTheStore(p, g) {
 			continue
 		}
 		fault, limit := t.blame(g)

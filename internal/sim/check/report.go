@@ -95,6 +95,8 @@ type FaultReport struct {
 	AudioGap Distribution `json:"audio_gap_ms"`
 	VideoGap Distribution `json:"video_gap_ms"`
 	Frozen   Distribution `json:"frozen_ms"`
+	// PacketDelay is the longest that a reliable packet took to reach each one who speaks LiveKit's protocol.
+	PacketDelay Distribution `json:"packet_delay_ms,omitzero"`
 	Experience
 	// BitrateBack is the time until each one's video has 90% of its earlier bitrate, and keeps it.
 	BitrateBack Distribution `json:"bitrate_back_ms"`
@@ -313,7 +315,7 @@ func (s *FaultSummary) report(f Fault) FaultReport {
 	return FaultReport{
 		Do: f.Do, Target: f.Target.String(), Hit: append([]string{}, f.Hit...), AtMs: millis(f.At),
 		Affected: s.Affected, BystanderMoves: s.BystanderMoves,
-		Gap: of(anyGap), AudioGap: of(audioGap), VideoGap: of(videoGap), Frozen: of(frozen),
+		Gap: of(anyGap), AudioGap: of(audioGap), VideoGap: of(videoGap), Frozen: of(frozen), PacketDelay: of(packetDelay),
 		Experience: s.Experience.report(), BitrateBack: of(bitrateBack), Bystanders: s.BystanderExperience.report(),
 		ControlGap: s.Drained.Control.Distribution(), BystanderControlGap: s.Bystanders.Control.Distribution(),
 		BystanderGap: of(bystanderGap), BystanderAck: of(bystanderAck), BystanderJoin: of(bystanderJoin),

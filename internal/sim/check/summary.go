@@ -108,6 +108,7 @@ const (
 	toNotice
 	toAnswer
 	toFrame
+	packetDelay
 	measures
 )
 

@@ -188,9 +188,11 @@ func (t *trial) judgeMedia(p *Participant) {
 	for _, g := range within(p.firstPictures, Span{t.measured.From, t.stop}) {
 		t.group.FirstPicture.Add(g.lead + g.length)
 	}
+	packets := t.judgePackets(p)
 	for i, f := range t.timeline.Faults {
 		if t.affects(i, p) {
 			t.measureAffected(i, p, gaps)
+			longest(&t.group.fault(i).Histograms[packetDelay], within(packets, t.window(f)), gapLength)
 		}
 		if len(t.injections[i]) == 0 {
 			t.measureBystander(f, t.group.fault(i), p, gaps)

@@ -279,7 +279,7 @@ func (p *Participant) reconsider(s *Source, now time.Duration) {
 	watching := s.capturing() && p.connected != Never && !p.leaving
 	if !s.video {
 		// While a slot is spare there is nothing to select, and a talker is due from its first frame.
-		heard := p.room.plan.Talkers < audioSlots || slices.Contains(p.selected, s.track)
+		heard := p.room.plan.Talkers < audioSlots && p.packets == nil || slices.Contains(p.selected, s.track)
 		p.expect(audioSlot, s, true, watching && heard, now)
 		return
 	}

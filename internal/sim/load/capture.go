@@ -25,7 +25,7 @@ type capture struct {
 	until atomic.Int64
 
 	// Under the room's lock, and fixed once source is set.
-	track  *client.Track
+	track  track
 	id     uint32
 	source *check.Source // Nil until the track is live.
 
@@ -35,6 +35,12 @@ type capture struct {
 	due    time.Duration
 	began  time.Duration
 	level  uint8
+}
+
+// track is a published one of either kind of client.
+type track interface {
+	ID() uint32
+	Write(client.Sample) error
 }
 
 func (p *person) newCapture(kind signalpb.Source) *capture {
@@ -86,6 +92,10 @@ func (c *capture) publish() {
 	}
 	if !c.video() {
 		cfg.Layers = []client.Layer{{Start: start()}}
+	}
+	if c.p.caller != nil {
+		c.p.caller.publish(c, cfg)
+		return
 	}
 	c.p.change(check.Attempt{Due: r.g.now()}, func() (request *client.Request) {
 		c.track, request = c.p.client.Publish(cfg)

@@ -1,11 +1,15 @@
 package load
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -97,6 +101,21 @@ func (f *front) route(dialled string) (gateway, path string) {
 	return gateway, "/v1/" + path
 }
 
+// refusedError is a gateway's answer to a request for a WebSocket.
+type refusedError struct{ text string }
+
+func (e *refusedError) Error() string { return e.text }
+
+func readRefusal(r io.Reader) error {
+	response, err := http.ReadResponse(bufio.NewReader(r), nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	return cmp.Or[error](err, &refusedError{string(text)})
+}
+
 // connect opens a WebSocket, whose stream has yet to be watched.
 func (f *front) connect(ctx context.Context, address string, sessions tls.ClientSessionCache) (*poll.Stream, webSocket, error) {
 	u, err := url.Parse(address)
@@ -115,9 +134,10 @@ func (f *front) connect(ctx context.Context, address string, sessions tls.Client
 		config.ClientSessionCache = sessions
 		socket.stream = tls.Client(stream, config)
 	}
-	early, _, err := ws.Dialer{}.Upgrade(socket.stream, u)
+	var refused error
+	early, _, err := ws.Dialer{OnStatusError: func(_ int, _ []byte, response io.Reader) { refused = readRefusal(response) }}.Upgrade(socket.stream, u)
 	if !keep() || err != nil {
-		return nil, webSocket{}, errors.Join(err, ctx.Err(), tcp.Close())
+		return nil, webSocket{}, errors.Join(err, refused, ctx.Err(), tcp.Close())
 	}
 	if early != nil {
 		socket.buffer, _ = early.Peek(early.Buffered()) // It has that many.

@@ -42,6 +42,11 @@ func (p *person) startMessages() {
 	}
 	p.repeat(interval, func(due time.Duration) {
 		_, _ = source.Read(data) // It never fails.
+		if p.caller != nil {
+			p.record.Sends(data, p.room.g.now())
+			p.caller.Send(label, data)
+			return
+		}
 		send := func() *client.Request { return p.client.SendMessage(0, label, data) }
 		p.change(check.Attempt{Due: due, Message: true}, send, func() bool { return false })
 	})

@@ -31,6 +31,9 @@ type room struct {
 	// blocked has the addresses that they cannot exchange datagrams with.
 	blocked atomic.Pointer[[]netip.AddrPort]
 
+	// known is kept only if some of its people speak LiveKit's protocol.
+	known witness
+
 	// mu guards the rest. A client's callbacks never take it: they go through after.
 	mu     sync.Mutex
 	random *rand.Rand
@@ -54,6 +57,7 @@ func (g *generator) newRoom(plan scenario.Room) *room {
 		r.cameraBitrate += rate
 	}
 	r.blocked.Store(new([]netip.AddrPort))
+	r.known.waiting = map[string][]func(uint32){}
 	for _, fault := range g.job.Scenario.Faults {
 		if fault.Do == scenario.Away && fault.Target.Group == group.Name {
 			r.absences = append(r.absences, fault)

@@ -188,7 +188,7 @@ func (s *socket) arrive(datagram []byte, from netip.AddrPort, at time.Duration) 
 	// The checker has to decrypt each packet to learn its index, so the client is spared doing that again.
 	plain, index, authentic := s.p.record.Reaches(datagram, at, &l.scratch)
 	p.authentic = authentic
-	if plain != nil {
+	if plain != nil && s.p.caller == nil {
 		datagram, p.opened, p.index = plain, true, index
 	}
 	passes, passed := at, true

@@ -44,7 +44,8 @@ func packetRate(room scenario.Room, group *scenario.Group) int {
 	}
 	received := int(time.Second/audioPeriod)*room.Talkers + frameRate*min(group.Tiles, room.Cameras)*perFrame/max(1, len(sizes))
 	received += room.Screens * scenario.ScreenBitrate / 8 / packetSize
-	return room.Size*(received+feedback) + room.Cameras*frameRate*perFrame
+	rate := room.Size*(received+feedback) + room.Cameras*frameRate*perFrame
+	return int(float64(rate) * (1 + group.LiveKit)) // A phone decrypts each packet again, and costs about twice as much.
 }
 
 // signallingRate estimates what a room's signalling costs a loop, in packets a second.

@@ -58,7 +58,10 @@ const slotsAtJoin = 32
 
 // takeSlots fills the tiles that the join brought, and the rest once the room has added their slots.
 func (p *person) takeSlots() {
-	p.slots = min(len(p.tiles), slotsAtJoin)
+	p.slots = len(p.tiles)
+	if p.client != nil {
+		p.slots = min(p.slots, slotsAtJoin)
+	}
 	p.fillTiles()
 	if p.slots == len(p.tiles) {
 		return
@@ -117,7 +120,12 @@ func (p *person) resubscribe(due time.Duration) {
 
 func (p *person) watch(slot int, video *capture, layer int, due time.Duration) {
 	t := &p.tiles[slot]
+	old := *t
 	*t = tile{video, layer, t.choices + 1}
+	if p.caller != nil {
+		p.caller.watch(slot, old, *t)
+		return
+	}
 	choice := t.choices
 	subscription := &signalpb.Subscription{Slot: uint32(slot), Track: video.id, Layer: uint32(layer)}
 	p.change(check.Attempt{Due: due, Subscription: subscription},

@@ -27,6 +27,8 @@ type webSocket struct {
 	buffer, fragments []byte
 	start             int
 	header            bytes.Reader
+	// pinged takes each Ping frame, unless it is nil.
+	pinged func(payload []byte)
 }
 
 func (w *webSocket) write(op ws.OpCode, payload []byte) error {
@@ -48,6 +50,8 @@ func (w *webSocket) read() ([]byte, error) {
 			return nil, err
 		case header.OpCode == ws.OpClose:
 			return nil, io.EOF
+		case header.OpCode == ws.OpPing && w.pinged != nil:
+			w.pinged(payload)
 		case header.OpCode.IsControl(): // A Ping frame asks how far the client has read, which its next message tells.
 		case !header.Fin:
 			w.fragments = append(w.fragments, payload...)

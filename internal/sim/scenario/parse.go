@@ -189,6 +189,7 @@ func (s *Scenario) readGroup(g *Group, node *yaml.Node) error {
 		"attributes":         whole(&g.Attributes, 0, maxAttributes),
 		"messages":           g.Messages.read,
 		"stalled_readers":    share(&g.StalledReaders),
+		"livekit":            share(&g.LiveKit),
 		"paced":              boolean(&g.Paced),
 	}.read(node, "size")
 	if err != nil {
@@ -201,6 +202,10 @@ func (s *Scenario) readGroup(g *Group, node *yaml.Node) error {
 	switch {
 	case g.CamerasOn != nil && (g.Cameras == Cameras{} || g.Media.Kind == Audio):
 		return found.wrong("cameras_on", "the group has no cameras")
+	case g.LiveKit > 0 && (g.Media.Kind == None || g.WithoutMedia > 0):
+		return found.wrong("livekit", "such people are judged by their media, and some of the group's rooms have none")
+	case g.LiveKit > 0 && (g.Attributes > 0 || g.StalledReaders > 0):
+		return found.wrong("livekit", "such people have no attributes, and always read their signalling")
 	case g.Screens > 0 && !video:
 		return found.wrong("screens", "a screen is video, and the group's media is %q", g.Media.Kind)
 	case g.Screens > 0 && g.Slots() > maxTiles:

@@ -68,12 +68,20 @@ type Group struct {
 	Messages   Messages
 	// StalledReaders is the share of each room, from 0 to 1, that never reads its signalling.
 	StalledReaders float64
+	// LiveKit is the share of each room, from 0 to 1, that speaks LiveKit's protocol.
+	LiveKit float64
 	// Paced publishers encode and send video as a browser does.
 	Paced bool
 }
 
 // Slots is how many video slots each person has: the tiles for cameras, and then one for each screen.
 func (g *Group) Slots() int { return g.Tiles + g.Screens }
+
+// SpeaksLiveKit spreads the share evenly over a room's seats. The first never does, since somebody must have a feed.
+func (g *Group) SpeaksLiveKit(seat int) bool {
+	const slack = 1e-9
+	return seat > 0 && int(float64(seat+1)*g.LiveKit+slack) > int(float64(seat)*g.LiveKit+slack)
+}
 
 // Client says how a participant follows a new route.
 type Client string

@@ -1,0 +1,26 @@
+# Simulated phones
+
+## The problem
+
+Only one test had many clients of LiveKit's protocol. They had sound alone, no network, and checks of their own, and neither `lantern sim` nor the audit had any.
+
+## The options
+
+Only the last was built.
+
+| Option | Against |
+| --- | --- |
+| `server-sdk-go` for each person | A full pion stack each, with its own sockets, so no emulated network and no tap. It also resumes unlike the SDKs for phones |
+| Our Go client behind a translator of signalling | Its ICE checks, standbys and epoch gate would hide what a stock client suffers |
+| **A small client of its own, `sim/phone`** | Its packetizer repeats a little of the Go client's. It is a model, so real SDKs must still be run |
+
+A phone takes the same hooks for sockets, dials and timers as the Go client, so it gets the simulator's network, pacer and tap. Its SCTP and SRTP are pion's, so that ours meet another implementation.
+
+**Who judges it.** A phone is told no epochs and has no feed. So a room's first seat is always our own client. Its feed and the log give the owners, the ids of tracks, and the messages that each phone's packets are held to.
+A packet's number is its position in the log, so that check is exact in both directions. With the servers of b93bf7c6, `scenarios/livekit.yaml` finds 50 phones with lost packets.
+
+Two waits are excused, because the manual states them. A subscription in a store outage is answered at once and takes effect afterwards. A phone whose gateway dies in its first handshakes starts its join again.
+
+**What failed.** The first phone left packets of unknown SSRCs out of its transport-wide feedback. After a swap of tiles in an outage the worker took those for lost, and paused other tiles for seconds. libwebrtc reports them.
+
+In the audit, two calls of three phones last through every play, and judge as they go. Three plays hold their sound to the limits on time.
