@@ -240,6 +240,9 @@ var doctorings = []struct {
 	{"a meeting's webhook is lost", judge.Webhooks, func(d doctor) {
 		d.Webhooks = slices.DeleteFunc(d.Webhooks, func(w record.Webhook) bool { return bytes.Contains(w.Body, []byte("guest.admitted")) })
 	}},
+	{"a phone loses a packet", judge.LiveKit, func(d doctor) {
+		d.CallBreaches = append(d.CallBreaches, record.Incident{Text: "it got 3 in the place of 2"})
+	}},
 	{"a meeting leaves its script", judge.Roles, func(d doctor) { d.Breaches = append(d.Breaches, record.Incident{Text: "eve got in"}) }},
 	{"a healthy room stops in a storm", judge.Bystander, func(d doctor) {
 		d.Storms = []record.Span{{From: d.calm() - time.Second, To: d.calm() + time.Second}}

@@ -47,6 +47,8 @@ func (o options) perform(ctx context.Context, servers *site.Site) (*record.Recor
 	var watcher sync.WaitGroup
 	watcher.Go(func() { watchDisk(calls, recorder, filepath.Join(servers.Logs(), "sync")) })
 	people.Start(calls, busy, random, sizes)
+	injector.Call = people.StartCall(busy, "call-1")
+	people.StartCall(busy, "call-2")
 	time.Sleep(calm)
 	people.StartApp(busy, len(sizes))
 	people.StartMeetings(busy, o.Meetings)

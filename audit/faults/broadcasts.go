@@ -15,11 +15,13 @@ import (
 	"github.com/lanternwork/lantern/proto/adminpb"
 )
 
-// onAir is a play in which an encoder's sound goes to a player, in a room of their own.
+// onAir is a play in which somebody's sound goes to a listener, in a room of their own.
 type onAir struct {
 	*Injector
+	listener interface{ TakeHeard() []record.Heard }
+	room     string
+	// Broadcast is nil for a call.
 	*broadcast.Broadcast
-	room string
 }
 
 func withBroadcast(script func(onAir)) func(*Injector) {
@@ -36,7 +38,7 @@ func withBroadcast(script func(onAir)) func(*Injector) {
 			d.Recorder.Incident(from, true, "%s did not start: %v", room, err)
 			return
 		}
-		a := onAir{d, b, room}
+		a := onAir{d, b, room, b}
 		a.listen("its start", false, func() {})
 		script(a)
 	}
@@ -44,12 +46,12 @@ func withBroadcast(script func(onAir)) func(*Injector) {
 
 // listen records what the player hears through some step, and until a silence that it began would be over any limit.
 func (a onAir) listen(through string, planned bool, step func()) {
-	a.TakeHeard()
+	a.listener.TakeHeard()
 	listening := record.Listening{Span: record.Span{From: a.Recorder.Now()}, Through: through, Planned: planned}
 	log.Printf("%7.3f  %s: %s", listening.From.Seconds(), a.play, through)
 	step()
 	a.sleep(rest)
-	listening.To, listening.Heard = a.Recorder.Now(), a.TakeHeard()
+	listening.To, listening.Heard = a.Recorder.Now(), a.listener.TakeHeard()
 	a.Recorder.Update(func(r *record.Record) { r.Listenings = append(r.Listenings, listening) })
 }
 

@@ -36,6 +36,7 @@ type Injector struct {
 	// Hosts is nil on loopback.
 	Hosts    *cluster.Namespaces
 	Crowd    *crowd.Crowd
+	Call     *crowd.Call
 	Recorder *record.Recorder
 	Random   *rand.Rand
 	Rooms    int

@@ -89,6 +89,9 @@ var plays = []play{
 	{"relayed-handoffs", false, withBroadcast(relayedHandoffs)},
 	{"kill-relays", false, withBroadcast(restartRelays(record.Kill))},
 	{"upgrade-relays", false, withBroadcast(restartRelays(record.Drain))},
+	{"livekit-gateways", false, withCall(restartGateways)},
+	{"livekit-handoffs", false, withCall(relayedHandoffs)},
+	{"livekit-host", false, withCall(loseHost)},
 	{"rotate-keys", false, withBroadcast(rotateKeys)},
 
 	{"cut-any-node", true, cutAnyNode},

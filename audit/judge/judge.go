@@ -65,6 +65,10 @@ func Judge(r *record.Record) *Verdict {
 	for _, breach := range r.Breaches {
 		t.fail(Roles, breach.From, "%s", breach.Text)
 	}
+	t.count("packets of LiveKit's clients", r.CallPackets)
+	for _, breach := range r.CallBreaches {
+		t.fail(LiveKit, breach.From, "%s", breach.Text)
+	}
 	for _, incident := range r.Incidents {
 		if incident.Late {
 			t.late(ServersUp, incident.Span, incident.Length()/2, "%s", incident.Text)

@@ -44,13 +44,14 @@ const (
 	History     Check = "history"
 	Webhooks    Check = "webhooks"
 	Roles       Check = "roles"
+	LiveKit     Check = "livekit"
 	ServersUp   Check = "servers up"
 )
 
 // Checks lists them all.
 var Checks = []Check{
 	Durable, Refusal, Once, State, Feed, Events, Gate, Index, Sequence, Clocks, Recovery, Drain, Bystander,
-	Outage, OutageMedia, CallKept, Available, Epochs, Seamless, Standbys, Media, Secrets, History, Webhooks, Roles, ServersUp,
+	Outage, OutageMedia, CallKept, Available, Epochs, Seamless, Standbys, Media, Secrets, History, Webhooks, Roles, LiveKit, ServersUp,
 }
 
 // Finding is a check that did not hold.

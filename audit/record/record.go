@@ -40,7 +40,10 @@ type Record struct {
 	Owed     []Owed
 	// Lapses names each script of a failing client that came to its check.
 	Lapses []string
-	// Listenings are what WHEP players heard.
+	// CallBreaches are where a call of LiveKit's clients did not go as it must, and CallPackets counts what those sent.
+	CallBreaches []Incident
+	CallPackets  int
+	// Listenings are what WHEP players and those clients heard.
 	Listenings []Listening
 	// Lags are the times when the clients ran late, and SlowSyncs those when the disk did.
 	Lags, SlowSyncs []Span
