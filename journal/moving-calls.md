@@ -66,7 +66,10 @@ A worker, a gateway and a relay that were killed together cost 67 to 101 ms, aga
 
 A client costs a gateway 87 KiB among 2,000. It was 340 KiB among 60 with pion's SCTP and DTLS, which is not like for like: among 100 it is now 139 KiB. Nothing has been tuned for CPU.
 
-## Not built
+## A pure state machine
 
-- The rest of a call is not a pure state machine. It is built from a snapshot and has one goroutine, but it reads the clock and sets timers itself, so its tests use `synctest`.
-- `lantern sim`, the seeded simulation and the audit have no such clients. The owner's side has schedules and mutants.
+A call now takes a time and some inputs in `step`, and returns when it is next due. Its timers are a sorted list, and a takeover has steps too. Five files are the shell, and a test keeps clocks, goroutines and channels out of the others.
+It stays in one package with its shell, since it shares the hello and the socket's queue with that. Its tests need no `synctest` any more.
+
+One test plays seeded crashes, handovers, outages and loss against a model of the room, with late requests of dead gateways. 300 seeds take 40 s. It found [bug 2660](bugs/2660-a-skip-releases-a-later-packet.md) at once.
+[Simulated phones](simulated-phones.md) put these clients into `lantern sim` and the audit.

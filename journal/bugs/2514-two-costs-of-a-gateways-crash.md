@@ -16,4 +16,6 @@
 
 **Probable cause,** from reading. `livekit-client` gives its resume up just after it begins to restart ICE, with no word from the gateway. If an offer is open then, it first takes its last answer for that offer's, which has other sections.
 
-**No fix was tried,** and there is no test, since it needs a real browser and a race. The gateway might answer the open offer, which the client's sync carries, but the SDK restarts ICE without waiting for that.
+**No server can prevent it,** by a second reading of 2.26.3. The SDK restarts ICE as soon as any first message has come, and only afterwards sends the sync that has its open offer.
+The request for the socket has no offer. An answer as the first message is applied too late, since the SDK tests its signalling state before that has settled, and any failure from there on makes the next attempt a rejoin.
+So a call that is a pure state machine does not help: the offer reached nobody who is alive. There is no test, since it needs a real browser and a race.

@@ -52,6 +52,7 @@ The scenarios and measurements in the last column were not run again for this li
 | A client does not return from a relay | | It needs a real client whose UDP is blocked and then let through |
 | A busy relay gave gaps once | | It was seen once, in `scenarios/bench/relay-cost.yaml` |
 | A gateway's crash in a negotiation is a rejoin | | It needs a real browser and a race: [2515](2514-two-costs-of-a-gateways-crash.md) |
+| Firefox 140 can miss a reliable packet at a gateway's crash | `TestACrashDuringARetransmissionCostsUsrsctpNoPacket` | |
 | LiveKit's Go SDK misses packets at a gateway's crash | | That SDK cannot say what it has had |
 | LiveKit's Go SDK is slow to leave a frozen gateway | | It needs that SDK and 35 s. `TestMeasureEachProcessFailing` measures the remedy |
 | A recorder that cannot store loses what it holds | | It needs a process to die with what only its memory holds |

@@ -32,7 +32,7 @@ func TestMeasureEachProcessFailing(t *testing.T) {
 				t.Run(fmt.Sprint(path, "/", role, "/", what), func(t *testing.T) {
 					each(t, defaults, func(t *testing.T, kind sdk) {
 						s := newStudio(t, cluster.Config{Gateways: 2, Workers: 2, Relays: relays})
-						s.measure(s.inviteByProxy(kind, "ada"), role, fault, what == "pause")
+						s.measure(s.inviteByProxy(kind, "ada"), fault, what == "pause", role)
 					})
 				})
 			}
@@ -40,20 +40,35 @@ func TestMeasureEachProcessFailing(t *testing.T) {
 	}
 }
 
-func (s *studio) measure(g *guest, role cluster.Role, fault func(*cluster.Process) error, paused bool) {
+func TestMeasureAHostFailing(t *testing.T) {
+	measuring(t)
+	each(t, defaults, func(t *testing.T, kind sdk) {
+		s := newStudio(t, relayed)
+		s.measure(s.inviteByProxy(kind, "ada"), kill, false, cluster.Worker, cluster.Gateway, cluster.Relay)
+	})
+}
+
+func (s *studio) measure(g *guest, fault func(*cluster.Process) error, paused bool, roles ...cluster.Role) {
 	s.count(g)
 	var media, data []int64
 	for range *rounds {
 		// A fault must not keep step with frames or timers.
 		time.Sleep(unrelated + rand.N(time.Second))
-		p := s.serving(role)
-		from := time.Now()
-		s.check(fault(p))
-		s.recovers(g)
-		if paused {
-			s.check(p.Kill())
+		var serving []*cluster.Process
+		for _, role := range roles {
+			serving = append(serving, s.serving(role))
 		}
-		s.revive(p)
+		from := time.Now()
+		for _, p := range serving {
+			s.check(fault(p))
+		}
+		s.recovers(g)
+		for _, p := range serving {
+			if paused {
+				s.check(p.Kill())
+			}
+			s.revive(p)
+		}
 		s.recovers(g)
 		media = append(media, gapsBetween(&g.person, &s.host.person, from).longest().Milliseconds())
 		data = append(data, max(g.longestGap(from, "data host", nil), s.host.longestGap(from, "data ada", nil)).Milliseconds())

@@ -1,8 +1,6 @@
 package rtc
 
 import (
-	"time"
-
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -19,15 +17,15 @@ func (h *hello) isBot() bool { return h.claims.Job != 0 }
 
 // vouch follows whatever shows that the client is alive. A bot may have no media by which its owner could tell.
 func (s *stay) vouch() {
-	if s.hello.isBot() && time.Since(s.vouched) >= vouchGap {
-		s.vouched = time.Now()
+	if s.hello.isBot() && s.since(s.vouched) >= vouchGap {
+		s.vouched = s.now
 		s.session.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Report{Report: new(signalpb.Report)}})
 	}
 }
 
 // checkBot follows each tick.
 func (s *stay) checkBot() {
-	if s.hello.isBot() && time.Since(s.vouched) > botSilence {
+	if s.hello.isBot() && s.since(s.vouched) > botSilence {
 		s.session.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Report{Report: &signalpb.Report{Unanswered: true}}})
 	}
 }

@@ -3,7 +3,6 @@ package rtc
 import (
 	"cmp"
 	"context"
-	"log/slog"
 	"slices"
 	"time"
 
@@ -32,7 +31,8 @@ const (
 	turnLength = 256
 )
 
-// call serves one client. Its goroutine hands each message to the part whose job that is, and then lets the parts catch up.
+// call serves one client. It is a state machine, which reads no clock and starts no goroutine.
+// Each step hands what has come to the parts whose job that is, and then lets the parts catch up.
 type call struct {
 	*stay
 	cancel func()
@@ -57,10 +57,10 @@ type call struct {
 }
 
 // newCall starts from what the room has of the stay.
-func newCall(server *Server, h *hello, main, receiver *delegate.Delegate, has *signalpb.Recalled) *call {
+func newCall(now time.Time, server *Server, h *hello, main, receiver *delegate.Delegate, has *signalpb.Recalled) *call {
 	first := main.First()
 	s := &stay{
-		mail: actor.NewMailbox[func()](), server: server, hello: h, session: main,
+		now: now, mail: actor.NewMailbox[func()](), server: server, hello: h, session: main,
 		meeting: model.Meeting{Name: first.GetRoom(), Life: has.GetRoster().GetLife()}, roster: roster.New(has.GetRoster()),
 	}
 	s.self = cmp.Or(s.roster.Participant(first.GetParticipant()), has.GetSelf())
@@ -90,62 +90,18 @@ func (c *call) connections() []*connection {
 	return []*connection{c.up, c.down}
 }
 
-// run calls begin, and then serves the call until it ends.
-func (c *call) run(begin func()) {
-	defer c.finish()
-	begin()
-	if c.socket != nil {
-		go c.listen(c.socket)
+// step takes inputs at a time, with what the sessions have brought. It returns when the next is due, which may be at once, or zero.
+func (c *call) step(now time.Time, inputs ...func()) (next time.Time) {
+	c.now = now
+	for _, f := range inputs {
+		f()
 	}
-	ticks, alarm := time.NewTicker(tick), time.NewTimer(tick)
-	defer ticks.Stop()
-	for next := c.catchUp(); c.ending == nil; next = c.catchUp() {
-		alarm.Stop()
-		if !next.IsZero() {
-			alarm.Reset(time.Until(next))
-		}
-		select {
-		case <-c.up.session.Ready():
-		case <-c.down.session.Ready():
-		case <-alarm.C:
-		case <-c.mail.Filled:
-			for _, f := range c.mail.Take() {
-				f()
-			}
-		case <-ticks.C:
-			c.tick()
-		}
+	c.ring()
+	next = c.catchUp()
+	if len(c.alarms) > 0 {
+		next = datachannel.Earliest(next, c.alarms[0].at)
 	}
-}
-
-// finish also keeps a panic to the call that has caused it.
-func (c *call) finish() {
-	if cause := recover(); cause != nil {
-		slog.Error("call failed", "protocol", "livekit", "room", c.meeting.Name, "error", actor.Panicked(cause))
-		c.end(rejoin(livekitpb.DisconnectReason_STATE_MISMATCH, "the gateway has a bug"))
-	}
-	level := slog.LevelDebug
-	if c.ending.next == livekitpb.Leave_NEXT_REJOIN || c.ending.reason == livekitpb.DisconnectReason_JOIN_FAILURE {
-		level = slog.LevelInfo
-	}
-	if c.ending.next == livekitpb.Leave_NEXT_REJOIN && c.ending.reason != livekitpb.DisconnectReason_MIGRATION {
-		rejoins.Inc()
-	}
-	slog.Log(c.ctx, level, "call ended", "protocol", "livekit", "room", c.meeting.Name, "identity", c.self.GetIdentity(), "why", c.ending.why)
-	if !c.ending.moved {
-		c.send(c.ending.message())
-	}
-	c.socket.close()
-	c.cancel()
-	calls.Dec()
-	c.handover.linger(c.session)
-	for _, conn := range c.connections() {
-		// An evicted stay collects messages until her next one replaces it.
-		conn.close(c.ending.moved || conn == c.up && (c.eviction.told || c.hello.isBot() && !c.left))
-	}
-	if c.socket != nil {
-		<-c.socket.flushed
-	}
+	return next
 }
 
 // catchUp takes what the room has sent, and brings the client and the room into line with all that has changed. It returns when it is next due, or zero.
@@ -156,7 +112,7 @@ func (c *call) catchUp() (next time.Time) {
 	if c.ending != nil && c.ending.moved {
 		return next
 	}
-	now := time.Now()
+	now := c.now
 	next = c.messages.read(now)
 	if c.left && (!c.listening || !slices.ContainsFunc(c.connections(), (*connection).open)) && c.messages.finish() {
 		c.end(stop(livekitpb.DisconnectReason_CLIENT_INITIATED, "the client has left"))
@@ -177,6 +133,13 @@ func (c *call) catchUp() (next time.Time) {
 		next = datachannel.Earliest(next, conn.channels.Flush(now))
 	}
 	return next
+}
+
+func (c *call) keepTicking() {
+	c.after(tick, func() {
+		c.tick()
+		c.keepTicking()
+	})
 }
 
 func (c *call) tick() {

@@ -3,7 +3,7 @@ package rtc
 import (
 	"bytes"
 	"errors"
-	"time"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,7 +19,11 @@ type dataClient struct {
 	channels          *datachannel.Association
 	inbound, outbound [][]byte
 	// deaf loses all that is sent to it.
-	deaf     bool
+	deaf bool
+	// lose picks the datagrams that are lost either way, unless it is nil.
+	lose func([]byte) bool
+	// releases says that its SCTP delivers the messages which a FORWARD TSN passes, as usrsctp does. dcSCTP drops them.
+	releases bool
 	sequence uint32
 	got      []*livekitpb.DataPacket
 }
@@ -35,10 +39,10 @@ func (b *bench) connect() {
 		return records, &livekitpb.Association{OwnTag: uint32(own), PeerTag: uint32(peer), NextTsn: 1, Exact: true, Channels: channels}
 	}
 	records, state := end(1, 2)
-	b.up.records, b.up.channels, b.up.described = records, datachannel.Restore(time.Now(), b.up.channelConfig(), state), &signalpb.Transport{}
+	b.up.records, b.up.channels, b.up.described = records, datachannel.Restore(b.now, b.up.channelConfig(), state), &signalpb.Transport{}
 	c := new(dataClient)
 	c.records, state = end(2, 1)
-	c.channels = datachannel.Restore(time.Now(), datachannel.Config{
+	c.channels = datachannel.Restore(b.now, datachannel.Config{
 		Lossy: lossyLabel, MaxMessage: maxPacket, ReceiveLossy: func([]byte) {},
 		Write: func(packet []byte) { c.outbound = append(c.outbound, c.records.Seal(packet)) },
 	}, state)
@@ -60,26 +64,53 @@ func (b *bench) carry() {
 	if c.deaf {
 		c.inbound = nil
 	}
+	if c.lose != nil {
+		c.inbound = slices.DeleteFunc(c.inbound, c.lose)
+	}
 	for _, datagram := range c.inbound {
 		packets, _ := c.records.Open(datagram)
 		for _, packet := range packets {
-			if err := c.channels.Receive(time.Now(), packet); err != nil {
-				b.Fatal(err)
-			}
+			b.receive(packet)
 		}
 	}
+	c.channels.Flush(b.now)
+	if c.lose != nil {
+		c.outbound = slices.DeleteFunc(c.outbound, c.lose)
+	}
+	for _, datagram := range c.outbound {
+		b.queue(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Dtls{Dtls: datagram}})
+	}
+	c.inbound, c.outbound = nil, nil
+}
+
+func (b *bench) receive(packet []byte) {
+	c := b.client
+	if err := c.channels.Receive(b.now, packet); err != nil {
+		b.Fatal(err)
+	}
+	// A successor's FORWARD TSN ends its packet, and has 16 bytes with both streams.
+	const typeForward = 192
+	stranded := packet[len(packet)-16] == typeForward && packet[len(packet)-13] == 16
 	for ; c.channels.Peek() != nil; c.channels.Pop() {
 		packet := new(livekitpb.DataPacket)
 		if err := proto.Unmarshal(c.channels.Peek(), packet); err != nil {
 			b.Fatal(err)
 		}
-		c.got = append(c.got, packet)
+		if !stranded || c.releases {
+			c.got = append(c.got, packet)
+		}
 	}
-	c.channels.Flush(time.Now())
-	for _, datagram := range c.outbound {
-		b.queue(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Dtls{Dtls: datagram}})
+}
+
+// newest returns the payloads that an SDK does not take for copies.
+func (c *dataClient) newest() (all []string) {
+	newest := uint32(0)
+	for _, packet := range c.got {
+		if packet.Sequence > newest {
+			newest, all = packet.Sequence, append(all, string(packet.GetUser().GetPayload()))
+		}
 	}
-	c.inbound, c.outbound = nil, nil
+	return all
 }
 
 // payloads joins those of the packets that have come.

@@ -125,8 +125,8 @@ func (c *connection) expect(client *signalpb.Transport) {
 	c.handshake = c.server.dtls.Start(handshake.Client{
 		Fingerprint: client.GetFingerprint(), Passive: client.GetDtlsPassive(), Send: c.session.SendDTLS,
 		Lasting: func(keys handshake.RecordKeys) { lasting = keys },
-		Agreed:  func(keys index.Material, lastFlight [][]byte) { c.post(func() { c.agree(keys, lasting, lastFlight) }) },
-		Failed:  func(err error) { c.post(func() { c.lose(err) }) },
+		Agreed:  func(keys index.Material, lastFlight [][]byte) { c.input(func() { c.agree(keys, lasting, lastFlight) }) },
+		Failed:  func(err error) { c.input(func() { c.lose(err) }) },
 	})
 }
 
@@ -175,7 +175,7 @@ func (c *connection) receive(datagram []byte) {
 		c.channels.Withholds = c.channels.Withholds || !c.opensChannels && c.version() >= version.MovingCalls
 		packets, err := c.records.Open(datagram)
 		for _, packet := range packets {
-			err = cmp.Or(c.channels.Receive(time.Now(), packet), err)
+			err = cmp.Or(c.channels.Receive(c.now, packet), err)
 		}
 		for c.opensChannels && c.channels.Peek() != nil {
 			c.channels.Pop()
@@ -227,15 +227,17 @@ func (c *connection) checkPath(broken func()) {
 	c.checking = true
 	c.channels.Probe()
 	c.after(pathWait/2, c.channels.Probe) // Nothing repeats a probe that is lost.
-	go func() {
-		alive := sock.answers(c.ctx, pathWait)
+	pinged := c.now
+	judge := func(answered bool) {
+		alive := answered && c.since(pinged) < pathWait
 		c.after(pathWait, func() {
 			c.checking = false
 			if alive && c.socket == sock && c.channels.Answers() == before {
 				broken()
 			}
 		})
-	}()
+	}
+	sock.ping(c.ctx, func(answered bool) { c.input(func() { judge(answered) }) })
 }
 
 // noteRoundTrip takes that of the client's signalling. An owner rates a connection

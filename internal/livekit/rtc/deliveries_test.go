@@ -12,7 +12,7 @@ import (
 
 // story returns what the client hears of somebody in a while, in order.
 func (b *bench) story(identity string, length time.Duration) (story []string) {
-	for end := time.Now().Add(length); time.Now().Before(end); {
+	for end := b.now.Add(length); b.now.Before(end); {
 		seen := len(b.client.got)
 		b.pass(time.Millisecond)
 		for _, packet := range b.client.got[seen:] {

@@ -2,13 +2,11 @@ package rtc
 
 import (
 	"cmp"
-	"context"
-	"net/http"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/gateway/delegate"
-	"github.com/lanternwork/lantern/internal/livekit/access"
 	"github.com/lanternwork/lantern/internal/livekit/model"
+	"github.com/lanternwork/lantern/internal/media/handshake"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -43,11 +41,8 @@ type eviction struct {
 }
 
 func (c *call) evict() {
-	began := time.Now()
-	c.post(func() {
-		c.eviction.began = began
-		c.planEviction()
-	})
+	c.eviction.began = c.now
+	c.planEviction()
 }
 
 // planEviction also follows a resume that has come back to the stopping gateway.
@@ -55,13 +50,13 @@ func (c *call) planEviction() {
 	e := &c.eviction
 	e.attempts, e.asked, c.deliveries.withholding = e.attempts+1, time.Time{}, false
 	attempt, wait := e.attempts, time.Duration(0)
-	if c.movable() {
-		wait = max(balancerWait, time.Until(c.settled))
+	if c.version() >= version.MovingCalls {
+		wait = max(balancerWait, c.settled.Sub(c.now))
 	}
-	since := time.Now().Add(wait)
+	since := c.now.Add(wait)
 	var try func()
 	try = func() {
-		if e.attempts == attempt && !c.left && !c.sendAwayIfEmpty(time.Since(since)) {
+		if e.attempts == attempt && !c.left && !c.sendAwayIfEmpty(c.since(since)) {
 			c.after(shortQuiet, try)
 		}
 	}
@@ -71,6 +66,9 @@ func (c *call) planEviction() {
 // sendAwayIfEmpty reports whether it has.
 func (c *call) sendAwayIfEmpty(waited time.Duration) bool {
 	silence, movable := c.messages.silence(), c.movable()
+	if shaking := !movable && c.version() >= version.MovingCalls; shaking && c.socket != nil && waited < handshake.Timeout {
+		return false
+	}
 	overdue := waited > EvictionPatience || movable && waited > emptyWait
 	quiet := silence > longQuiet || (movable || waited > choosyFor) && silence > shortQuiet
 	c.deliveries.withholding = c.deliveries.withholding || quiet || overdue
@@ -81,7 +79,7 @@ func (c *call) sendAwayIfEmpty(waited time.Duration) bool {
 	}
 	c.save()
 	if movable {
-		c.eviction.asked = time.Now()
+		c.eviction.asked = c.now
 		c.askForResume()
 		return true
 	}
@@ -97,18 +95,10 @@ func (c *call) awaitSuccessor() {
 	if e.began.IsZero() || c.left {
 		return
 	}
-	idle := !e.asked.IsZero() && time.Since(e.asked) > resumeWait && c.socket == nil && c.messages.settled()
-	if idle || time.Since(e.began) > EvictionPatience && c.movable() {
+	idle := !e.asked.IsZero() && c.since(e.asked) > resumeWait && c.socket == nil && c.messages.settled()
+	if idle || c.since(e.began) > EvictionPatience && c.movable() {
 		c.end(moved("the gateway has stopped"))
 	}
-}
-
-// restOfFeed returns an evicted stay's events, from its eviction until a join replaced it.
-func (s *Server) restOfFeed(r *http.Request, room string, stay access.Stay) ([]*signalpb.Event, error) {
-	ctx, cancel := context.WithTimeout(r.Context(), missedWait)
-	defer cancel()
-	resume := &signalpb.Resume{Room: room, Life: stay.Life, Participant: stay.Participant, Secret: stay.Secret, Position: stay.Position}
-	return delegate.RestOfFeed(ctx, s.Opener(r), resume)
 }
 
 // recap passes on the others' messages in a feed from before the roster, which was that of a stay. A sender who has

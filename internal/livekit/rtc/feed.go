@@ -2,7 +2,6 @@ package rtc
 
 import (
 	"errors"
-	"time"
 
 	"github.com/lanternwork/lantern/internal/gateway/delegate"
 	"github.com/lanternwork/lantern/internal/livekit/model"
@@ -16,7 +15,7 @@ func (c *call) hear(conn *connection) {
 	for range turnLength {
 		m, err := conn.session.Poll()
 		if refused, ok := errors.AsType[*delegate.RefusedError](err); ok && refused.Pass != nil {
-			c.news.sendToken(c.hello.moved(refused.Pass, time.Now()))
+			c.news.sendToken(c.hello.moved(refused.Pass, c.now))
 			c.end(rejoin(livekitpb.DisconnectReason_MIGRATION, "the participant has been moved"))
 		} else if ok && conn == c.up && !passing(refused.Why) {
 			c.end(stop(livekitpb.DisconnectReason_STATE_MISMATCH, err.Error()))

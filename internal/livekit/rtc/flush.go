@@ -17,7 +17,7 @@ type flush struct {
 }
 
 func (ms *messages) askedToFlush(number uint64) {
-	now := time.Now()
+	now := ms.now
 	if ms.flush == nil {
 		ms.flush = &flush{began: now}
 	}

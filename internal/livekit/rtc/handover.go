@@ -1,13 +1,10 @@
 package rtc
 
 import (
-	"context"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/gateway/delegate"
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/sdp"
 	"github.com/lanternwork/lantern/internal/version"
@@ -131,20 +128,4 @@ func (c *call) recalled(conn *connection) *signalpb.Recalled {
 		}
 	}
 	return has
-}
-
-// linger repeats the answer for as long as the question is repeated, since a handoff of the room may have dropped it.
-func (h handover) linger(d *delegate.Delegate) {
-	if h.answer == nil {
-		return
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	quiet := time.AfterFunc(handoverLinger, cancel)
-	for m, err := d.Next(ctx); err == nil; m, err = d.Next(ctx) {
-		if askerOf(m.GetHandover()) == h.asker || m.GetAttached() != nil {
-			quiet.Reset(handoverLinger)
-			d.SendHandover(h.answer)
-		}
-	}
 }

@@ -79,7 +79,7 @@ func (s *Server) join(r *http.Request, h *hello) (*call, error) {
 		}
 	}
 	first := main.First()
-	c := newCall(s, h, main, receiver, &signalpb.Recalled{Roster: first.GetRoster(), Self: first.GetHiddenSelf()})
+	c := newCall(time.Now(), s, h, main, receiver, &signalpb.Recalled{Roster: first.GetRoster(), Self: first.GetHiddenSelf()})
 	if join.Previous != nil && h.claims.Stay.Secret != nil {
 		feed, err := s.restOfFeed(r, h.claims.Video.Room, h.claims.Stay)
 		c.recap(h.claims.Stay.Participant, feed)
@@ -89,6 +89,14 @@ func (s *Server) join(r *http.Request, h *hello) (*call, error) {
 	}
 	c.recap(c.self.GetId(), first.GetMissed())
 	return c, nil
+}
+
+// restOfFeed returns an evicted stay's events, from its eviction until a join replaced it.
+func (s *Server) restOfFeed(r *http.Request, room string, stay access.Stay) ([]*signalpb.Event, error) {
+	ctx, cancel := context.WithTimeout(r.Context(), missedWait)
+	defer cancel()
+	resume := &signalpb.Resume{Room: room, Life: stay.Life, Participant: stay.Participant, Secret: stay.Secret, Position: stay.Position}
+	return delegate.RestOfFeed(ctx, s.Opener(r), resume)
 }
 
 // redirect changes a join whose refusal sends it to another room, and reports whether it has.

@@ -92,7 +92,7 @@ func (ms *messages) noteCommitted(event *signalpb.Event) {
 	channels.Settle(datachannel.Mark(m.GetMark()))
 	kept := new(livekitpb.Association)
 	if m.GetTopic() == model.NoteTopic && m.To == ms.self.GetId() && proto.Unmarshal(m.Data, kept) == nil && len(kept.Incoming) > 0 {
-		channels.Keep(time.Now(), kept.Incoming)
+		channels.Keep(ms.now, kept.Incoming)
 		l.notes = append(l.notes, note{event.Position, kept.Incoming[len(kept.Incoming)-1].Tsn})
 	}
 	l.notes = slices.DeleteFunc(l.notes, func(n note) bool { return channels.Settled(n.lastTSN) })

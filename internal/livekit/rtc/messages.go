@@ -102,7 +102,7 @@ func parsePacket(encoded []byte, kind livekitpb.DataPacket_Kind) *livekitpb.Data
 
 // takeLossy sends a packet through the log if it is too large to skip that.
 func (ms *messages) takeLossy(encoded []byte) {
-	if !ms.lossyLimit.Allow() {
+	if !ms.lossyLimit.AllowN(ms.now, 1) {
 		return
 	}
 	packet := parsePacket(encoded, livekitpb.DataPacket_LOSSY)
@@ -198,14 +198,14 @@ func (ms *messages) present(identities []string) (all []*signalpb.Participant) {
 // fenced follows the last commit that an earlier gateway can have caused.
 func (ms *messages) fenced() {
 	ms.fencing, ms.order.last = false, ms.outbox.decided
-	ms.repeats = time.Now().Add(repeatWait)
+	ms.repeats = ms.now.Add(repeatWait)
 	if err := ms.from.channels.Resume(); err != nil {
 		ms.from.lose(err)
 	}
 }
 
 // silence returns for how long no reliable packet of the client's has been in hand.
-func (ms *messages) silence() time.Duration { return time.Since(ms.busy) }
+func (ms *messages) silence() time.Duration { return ms.since(ms.busy) }
 
 // settled reports that all that has come has committed.
 func (ms *messages) settled() bool {
@@ -224,8 +224,8 @@ func (ms *messages) finish() bool {
 
 func (ms *messages) tick() {
 	ms.gap++
-	if now := time.Now(); ms.from.channels.Stalled(now.Add(-tick)) { // What she repeats may be waiting in her SCTP.
-		ms.gap, ms.repeats = 0, now.Add(repeatWait)
+	if ms.from.channels.Stalled(ms.now.Add(-tick)) { // What she repeats may be waiting in her SCTP.
+		ms.gap, ms.repeats = 0, ms.now.Add(repeatWait)
 	} else if len(ms.order.early) == 0 {
 		ms.gap = 0
 	} else if ms.gap%gapTicks == 0 {
@@ -236,7 +236,7 @@ func (ms *messages) tick() {
 // heard takes any sign of life on the socket. Such a client is not trying to resume, so a number
 // that it has skipped will never come. livekit-client spends one on a packet that it finds too large.
 func (ms *messages) heard() {
-	if time.Now().After(ms.repeats) {
+	if ms.now.After(ms.repeats) {
 		ms.skipGaps()
 	}
 }

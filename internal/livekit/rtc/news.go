@@ -148,7 +148,7 @@ func (n *news) noteDeparture(left *signalpb.Leave) {
 func (n *news) depart(p *signalpb.Participant, reason livekitpb.DisconnectReason) {
 	who := n.describe(p, nil)
 	who.State, who.DisconnectReason = livekitpb.ParticipantInfo_DISCONNECTED, reason
-	n.departures, n.staleRoom = append(n.departures, departure{who: who, id: p.GetId(), at: time.Now()}), true
+	n.departures, n.staleRoom = append(n.departures, departure{who: who, id: p.GetId(), at: n.now}), true
 }
 
 // introduce tells the client of a sender who left before this gateway had the call. A client that knows her ignores so old a version.
@@ -160,7 +160,7 @@ func (n *news) introduce(p *signalpb.Participant) {
 
 // overtakes reports that the news of a departure would come before the leaver's last packets, which would then have no sender.
 func (n *news) overtakes(d *departure) bool {
-	return n.deliveries.owes(d.id) && identified(n.roster.Participants, d.who.GetIdentity()) == nil && time.Since(d.at) < departureDelay
+	return n.deliveries.owes(d.id) && identified(n.roster.Participants, d.who.GetIdentity()) == nil && n.since(d.at) < departureDelay
 }
 
 // flush lists departures first, since clients go by identity, and somebody may have come back.
@@ -215,10 +215,10 @@ func (n *news) repeat() {
 }
 
 func (n *news) tick() {
-	for len(n.departures) > 0 && time.Since(n.departures[0].at) > departureMemory {
+	for len(n.departures) > 0 && n.since(n.departures[0].at) > departureMemory {
 		n.departures = n.departures[1:]
 	}
-	age := time.Since(n.renewed)
+	age := n.since(n.renewed)
 	n.unsaved = n.unsaved || age > tokenRenewal || age > n.deliveries.staleAfter()
 }
 
@@ -231,7 +231,7 @@ func (n *news) renewToken() {
 	if ds := n.deliveries; ds.withholding {
 		stay.Secret, stay.Position = n.session.Resumption().GetSecret(), ds.before(ds.held)
 	}
-	n.renewed, n.unsaved = time.Now(), false
+	n.renewed, n.unsaved = n.now, false
 	claims := n.hello.renewed(n.describeSelf(), stay, n.renewed)
 	claims.Call = n.summary()
 	n.sendToken(claims)

@@ -5,25 +5,22 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/lanternwork/lantern/proto/livekitpb"
 )
 
 func onBench(t *testing.T, test func(*bench)) {
-	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t)
-		b.connect()
-		b.settle()
-		b.commit()
-		test(b)
-	})
+	b := newBench(t)
+	b.connect()
+	b.settle()
+	b.commit()
+	test(b)
 }
 
 func (b *bench) pass(length time.Duration) {
-	for end := time.Now().Add(length); time.Now().Before(end); b.settle() {
-		time.Sleep(5 * time.Millisecond)
+	for end := b.now.Add(length); b.now.Before(end); b.settle() {
+		b.now = b.now.Add(5 * time.Millisecond)
 		b.carry()
 	}
 }

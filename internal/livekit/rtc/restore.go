@@ -5,7 +5,6 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,7 +21,7 @@ func (c *connection) restore(state *livekitpb.PeerConnection, has *signalpb.Reca
 	if state.Association == nil {
 		return nil
 	}
-	c.fingerprint, c.keyed, c.channels = state.Fingerprint, true, datachannel.Restore(time.Now(), c.channelConfig(), state.Association)
+	c.fingerprint, c.keyed, c.channels = state.Fingerprint, true, datachannel.Restore(c.now, c.channelConfig(), state.Association)
 	c.channels.Withholds = !c.opensChannels
 	c.described = proto.CloneOf(has.GetTransport())
 	c.described.Fingerprint = state.ClientFingerprint

@@ -110,18 +110,17 @@ func newBench(t testing.TB) *bench {
 		t.Fatal(err)
 	}
 	h := &hello{Hello: parse(&livekitpb.Hello{}, `settings{auto_subscribe:true}`)}
-	b.call = newCall(testServer, h, d, d, &signalpb.Recalled{Roster: d.First().GetRoster()})
+	b.call = newCall(time.Now(), testServer, h, d, d, &signalpb.Recalled{Roster: d.First().GetRoster()})
 	b.socket, b.up.keyed = newSocket(), true
 	t.Cleanup(b.cancel)
 	t.Cleanup(func() { b.up.close(false) })
 	return b
 }
 
+// settle takes steps until none is due.
 func (b *bench) settle() {
-	for b.catchUp(); !b.mail.Empty() && b.ending == nil; b.catchUp() {
-		for _, f := range b.mail.Take() {
-			f()
-		}
+	for next := b.now; b.ending == nil && !next.IsZero() && !next.After(b.now); {
+		next = b.step(b.now, b.mail.Take()...)
 	}
 }
 
@@ -218,9 +217,8 @@ func TestAChangeThatIsRefusedForAWhileIsNotOvertaken(t *testing.T) {
 		q.add(func() *signalpb.Change { return parse(&signalpb.Change{}, `metadata{value:"`+value+`"}`) }, func(*signalpb.Event, *signalpb.Error) {})
 	}
 	b.requests = nil
-	for b.roomSays(`refusal{counter:1 error{code:CODE_UNAVAILABLE retry_after_ms:1}}`); b.requests == nil; b.settle() {
-		<-b.mail.Filled
-	}
+	b.roomSays(`refusal{counter:1 error{code:CODE_UNAVAILABLE retry_after_ms:1}}`)
+	b.step(b.now.Add(time.Millisecond))
 	if got := b.commit(); len(got) != 2 || got[0].GetMetadata().GetValue() != "first" {
 		t.Errorf("the room has taken %v", got)
 	}
@@ -360,6 +358,18 @@ func TestANameTakesNoSpaceFromTheMetadata(t *testing.T) {
 		if fits("", size) != fits("Ada", size) {
 			t.Fatalf("%d bytes fit only without a name", size)
 		}
+	}
+}
+
+func TestAStoppingGatewayLetsAHandshakeEnd(t *testing.T) {
+	b := newBench(t)
+	b.up.described = &signalpb.Transport{}
+	b.evict()
+	b.step(b.now.Add(2 * balancerWait))
+	b.connect()
+	b.pass(time.Second)
+	if b.eviction.told || b.eviction.asked.IsZero() {
+		t.Errorf("the eviction has come to %+v", b.eviction)
 	}
 }
 

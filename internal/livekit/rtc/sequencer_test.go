@@ -3,7 +3,6 @@ package rtc
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 
 	"github.com/lanternwork/lantern/proto/livekitpb"
 )
@@ -34,14 +33,11 @@ func TestPacketsThatAResumeHeldBackAreAwaited(t *testing.T) {
 }
 
 func TestAGapIsGivenUpOnceTheClientShowsThatItIsNotResuming(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t)
+	onBench(t, func(b *bench) {
 		order := &b.messages.order
 		order.take(&livekitpb.DataPacket{Sequence: 1})
 		order.take(&livekitpb.DataPacket{Sequence: 3})
 		b.clientSays(`ping{}`)
-		synctest.Wait()
-		b.settle()
 		if order.last != 3 {
 			t.Errorf("the packets after %d still wait", order.last)
 		}

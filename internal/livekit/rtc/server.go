@@ -199,7 +199,7 @@ func (s *Server) run(c *call, begin func()) {
 	s.mu.Lock()
 	s.calls[sid], s.running[c] = c, true
 	if s.stopping {
-		c.evict()
+		c.input(c.evict)
 	}
 	s.mu.Unlock()
 	calls.Inc()
@@ -222,7 +222,7 @@ func (s *Server) Stop(ctx context.Context) {
 	}
 	all := remaining()
 	for _, c := range all {
-		c.evict()
+		c.input(c.evict)
 		time.Sleep(min(evictionGap, evictionSpread/time.Duration(len(all))))
 	}
 	for len(remaining()) > 0 && ctx.Err() == nil {

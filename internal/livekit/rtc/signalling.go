@@ -42,9 +42,9 @@ func (c *call) resume(sock *socket, h *hello) {
 	if client := c.hello.GetClient(); client != nil {
 		client.Network = h.GetClient().GetNetwork()
 	}
-	c.messages.repeats, c.mute = time.Now().Add(repeatWait), 0
+	c.messages.repeats, c.mute = c.now.Add(repeatWait), 0
 	if c.hello.settles() {
-		c.settled = time.Now().Add(settleTime)
+		c.settled = c.now.Add(settleTime)
 	}
 	if !c.eviction.began.IsZero() {
 		c.planEviction()
@@ -75,29 +75,6 @@ func (c *call) reportDevice() {
 func (c *call) sync(m *livekitpb.Sync) {
 	c.subscriptions.sync(m)
 	c.deliveries.sync(m)
-}
-
-// listen passes a socket's messages to the call, which must have been given that socket first.
-func (c *call) listen(sock *socket) {
-	for {
-		m, size, err := sock.read()
-		if err != nil {
-			break
-		}
-		c.session.Pace(c.ctx, size/signalDiscount)
-		c.do(func() {
-			if c.socket == sock {
-				c.fromClient(m)
-				c.negotiator.sendAnswer()
-			}
-		})
-	}
-	sock.close()
-	c.post(func() {
-		if c.socket == sock {
-			c.socket = nil
-		}
-	})
 }
 
 // fromClient ignores what it does not know, such as candidates, for which an ICE-lite server has no use.
@@ -131,7 +108,7 @@ func (c *call) fromClient(m *livekitpb.FromClient) {
 		c.sendOldPong()
 	case *livekitpb.FromClient_Ping:
 		c.up.noteRoundTrip(kind.Ping.GetRoundTripMs())
-		c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Pong{Pong: &livekitpb.Pong{PingTimeMs: kind.Ping.GetTimeMs(), TimeMs: time.Now().UnixMilli()}}})
+		c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Pong{Pong: &livekitpb.Pong{PingTimeMs: kind.Ping.GetTimeMs(), TimeMs: c.now.UnixMilli()}}})
 	case *livekitpb.FromClient_Simulate:
 		if s := kind.Simulate; s.GetNodeFailure() || s.GetMigration() {
 			c.askForResume()
@@ -156,7 +133,7 @@ func (c *call) readLastPackets(wait time.Duration) {
 }
 
 func (c *call) sendOldPong() {
-	c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_OldPong{OldPong: time.Now().UnixMilli()}})
+	c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_OldPong{OldPong: c.now.UnixMilli()}})
 }
 
 func (c *call) moved() bool { return c.up.moved() || c.down.moved() }
@@ -173,7 +150,7 @@ func (c *call) checkPath() {
 // askForResume has the client restart ICE, which some do for no other reason.
 func (c *call) askForResume() {
 	c.astray = 0
-	if wait := time.Until(c.settled); wait > 0 {
+	if wait := c.settled.Sub(c.now); wait > 0 {
 		settled := c.settled
 		c.after(wait, func() {
 			if c.settled.Equal(settled) {

@@ -80,11 +80,9 @@ func (s *socket) close() {
 	}
 }
 
-// answers reports whether a ping comes back in time.
-func (s *socket) answers(ctx context.Context, wait time.Duration) bool {
-	// A ping that is cut short would close the connection.
-	began := time.Now()
-	return s.conn.Ping(ctx) == nil && time.Since(began) < wait
+// ping calls done on a goroutine of its own. It has no deadline, since a ping that is cut short would close the connection.
+func (s *socket) ping(ctx context.Context, done func(answered bool)) {
+	go func() { done(s.conn.Ping(ctx) == nil) }()
 }
 
 // read returns the next message and its size.

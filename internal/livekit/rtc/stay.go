@@ -3,6 +3,8 @@ package rtc
 import (
 	"cmp"
 	"context"
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/actor"
@@ -13,13 +15,17 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// stay is what all parts of a call share. It belongs to the call's goroutine, and others use only its contexts, post and do.
+// stay is what all parts of a call share. It belongs to the call's goroutine, and others use only its context and input.
 type stay struct {
 	ctx     context.Context
 	mail    *actor.Mailbox[func()]
 	server  *Server
 	hello   *hello
 	session *delegate.Delegate
+
+	// now is the time of the present step, and alarms are in order of theirs.
+	now    time.Time
+	alarms []alarm
 
 	meeting model.Meeting
 	roster  roster.Roster
@@ -38,33 +44,38 @@ type stay struct {
 	vouched time.Time
 }
 
-// post has the call's goroutine run f, unless the call is over.
-func (s *stay) post(f func()) {
+type alarm struct {
+	at time.Time
+	f  func()
+}
+
+// input gives f to the call's next step, unless the call is over. Any goroutine may call it.
+func (s *stay) input(f func()) {
 	if s.ctx.Err() == nil {
 		s.mail.Post(f)
 	}
 }
 
-// do is post, but waits, and reports whether f has run.
-func (s *stay) do(f func()) bool {
-	done := make(chan struct{})
-	s.post(func() {
-		f()
-		close(done)
-	})
-	return s.await(done)
+// after has a later step run f. Alarms of one time ring in the order in which they were set.
+func (s *stay) after(wait time.Duration, f func()) {
+	at := s.now.Add(max(wait, 0))
+	i := sort.Search(len(s.alarms), func(i int) bool { return s.alarms[i].at.After(at) })
+	s.alarms = slices.Insert(s.alarms, i, alarm{at, f})
 }
 
-func (s *stay) await(done <-chan struct{}) bool {
-	select {
-	case <-done:
-		return true
-	case <-s.ctx.Done():
-		return false
+// post has the next step run f. By then the call has taken all that the room has sent so far.
+func (s *stay) post(f func()) { s.after(0, f) }
+
+// ring runs the alarms that are due, but none that those set.
+func (s *stay) ring() {
+	count := sort.Search(len(s.alarms), func(i int) bool { return s.alarms[i].at.After(s.now) })
+	for i := range count {
+		s.alarms[i].f()
 	}
+	s.alarms = slices.Delete(s.alarms, 0, count)
 }
 
-func (s *stay) after(wait time.Duration, f func()) { time.AfterFunc(wait, func() { s.post(f) }) }
+func (s *stay) since(t time.Time) time.Duration { return s.now.Sub(t) }
 
 // version returns the one that the cluster is known to have.
 func (s *stay) version() uint32 { return s.server.Version(s.meeting.Name) }

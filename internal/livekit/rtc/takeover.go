@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -33,14 +31,17 @@ const (
 
 // takeover makes a call of what its client's token, its last gateway and the room's owner have.
 type takeover struct {
-	hello *hello
+	server *Server
+	hello  *hello
 	// state is the token's, until the last gateway has answered.
 	state    *livekitpb.Call
 	asker    uint64
 	handover *livekitpb.Handover
 	// stays has one for each connection.
 	stays []*takenStay
-	call  *call
+	// The present owner was first seen at began. The last gateway was last asked at asked, and the owner at recalled.
+	began, asked, recalled time.Time
+	call                   *call
 }
 
 // takenStay is the session of one connection, before there is a call.
@@ -51,8 +52,8 @@ type takenStay struct {
 	has   *signalpb.Recalled
 }
 
-func (s *Server) takeOver(r *http.Request, h *hello) (*takeover, error) {
-	t := &takeover{hello: h, state: new(livekitpb.Call), asker: rand.Uint64() | 1}
+func (s *Server) newTakeover(h *hello) (*takeover, error) {
+	t := &takeover{server: s, hello: h, state: new(livekitpb.Call), asker: rand.Uint64() | 1}
 	plain, err := s.Sealer.Open(h.claims.Call, sealContext(h.claims.Video.Room, h.claims.Subject))
 	if err != nil || proto.Unmarshal(plain, t.state) != nil || len(t.state.Connections) == 0 {
 		return nil, errors.New("the token has no call that can move")
@@ -61,21 +62,7 @@ func (s *Server) takeOver(r *http.Request, h *hello) (*takeover, error) {
 	if h.GetParticipantSid() != (model.Meeting{Name: own.GetRoom(), Life: own.GetLife()}).ParticipantSID(own.GetParticipant()) {
 		return nil, errors.New("the token is that of another stay")
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), takeoverTimeout)
-	defer cancel()
-	err = t.attach(ctx, s.Opener(r))
-	if err == nil {
-		err = t.gather(ctx)
-	}
-	if err == nil {
-		err = t.build(s)
-	}
-	if err != nil {
-		for _, taken := range t.stays {
-			taken.session.Close()
-		}
-	}
-	return t, err
+	return t, nil
 }
 
 func (t *takeover) attach(ctx context.Context, open delegate.Opener) error {
@@ -95,48 +82,37 @@ func (t *takeover) attach(ctx context.Context, open delegate.Opener) error {
 	return nil
 }
 
-// gather returns once the last gateway has answered, or has had its time and the owner has answered in its place.
-func (t *takeover) gather(ctx context.Context) error {
-	main, last, question := t.stays[0], t.stays[len(t.stays)-1], session.Encode(&livekitpb.Handover{Asker: t.asker})
-	began, ticks := time.Now(), time.NewTicker(askInterval/2)
-	defer ticks.Stop()
-	var asked, recalled time.Time
-	for {
-		ready, epoch := true, main.session.Epoch()
+// step builds the call once the last gateway has answered, or has had its time and the owner has answered in its place.
+func (t *takeover) step(now time.Time) error {
+	main := t.stays[0]
+	ready, epoch := true, main.session.Epoch()
+	for _, taken := range t.stays {
+		if err := t.poll(taken); err != nil {
+			return err
+		}
+		ready = ready && taken.has != nil && taken.session.Position() >= taken.has.GetRoster().GetPosition()
+	}
+	if t.began.IsZero() || main.session.Epoch() != epoch { // The last gateway must find the new owner too.
+		t.began, t.asked, t.recalled = now, time.Time{}, time.Time{}
+	}
+	wait := slowWait
+	if main.has.GetSessions() == 1 {
+		wait = absentWait
+	}
+	if ready && (t.handover != nil || now.Sub(t.began) >= wait) {
+		return t.build(now)
+	}
+	if t.handover == nil && now.Sub(t.asked) >= askInterval {
+		t.asked = now
+		main.session.SendHandover(session.Encode(&livekitpb.Handover{Asker: t.asker}))
+	}
+	if !ready && now.Sub(t.recalled) >= recallInterval {
+		t.recalled = now
 		for _, taken := range t.stays {
-			if err := t.poll(taken); err != nil {
-				return err
-			}
-			ready = ready && taken.has != nil && taken.session.Position() >= taken.has.GetRoster().GetPosition()
-		}
-		if main.session.Epoch() != epoch { // The last gateway must find the new owner too.
-			began, asked, recalled = time.Now(), time.Time{}, time.Time{}
-		}
-		wait := slowWait
-		if main.has.GetSessions() == 1 {
-			wait = absentWait
-		}
-		if ready && (t.handover != nil || time.Since(began) >= wait) {
-			return nil
-		}
-		if t.handover == nil && time.Since(asked) >= askInterval {
-			asked = time.Now()
-			main.session.SendHandover(question)
-		}
-		if !ready && time.Since(recalled) >= recallInterval {
-			recalled = time.Now()
-			for _, taken := range t.stays {
-				taken.session.Recall()
-			}
-		}
-		select {
-		case <-main.session.Ready():
-		case <-last.session.Ready():
-		case <-ticks.C:
-		case <-ctx.Done():
-			return fmt.Errorf("neither the last gateway nor the owner has answered: %w", ctx.Err())
+			taken.session.Recall()
 		}
 	}
+	return nil
 }
 
 func (t *takeover) poll(taken *takenStay) error {
@@ -161,13 +137,13 @@ func (t *takeover) poll(taken *takenStay) error {
 	}
 }
 
-func (t *takeover) build(s *Server) error {
+func (t *takeover) build(now time.Time) error {
 	main, last, summary := t.stays[0], t.stays[len(t.stays)-1], t.state
 	if t.handover != nil {
 		t.state = t.handover.Call
 	}
 	t.hello.twoConnections, t.hello.Settings = main != last, &livekitpb.Hello_Settings{AutoSubscribe: t.state.AutoSubscribe}
-	c := newCall(s, t.hello, main.session, last.session, main.has)
+	c := newCall(now, t.server, t.hello, main.session, last.session, main.has)
 	t.call = c
 	for i, conn := range c.connections() {
 		if err := conn.restore(t.state.Connections[i], t.stays[i].has); err != nil {
@@ -195,7 +171,7 @@ func (t *takeover) restoreDeliveries(from uint64) {
 	case t.hello.GetClient().GetSdk() == goSDK: // It neither says what it has had, nor drops a copy. So it gets what no gateway can have had.
 		ds.had = cmp.Or(t.stays[0].has.GetFedThrough(), t.stays[0].has.GetRoster().GetPosition())
 	default:
-		ds.inheriting, ds.waits = true, time.Now().Add(syncWait)
+		ds.inheriting, ds.waits = true, ds.now.Add(syncWait)
 	}
 }
 

@@ -1,20 +1,18 @@
 package rtc
 
 import (
+	"errors"
 	"fmt"
-	"net/http"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 
-	"github.com/lanternwork/lantern/internal/gateway/delegate"
 	"github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/livekit/access"
 	"github.com/lanternwork/lantern/internal/livekit/model"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -34,18 +32,19 @@ func (b *bench) lastToken() (claims access.Claims) {
 
 // resumesElsewhere has another gateway take the call over with a token. Meanwhile plays the room and the last gateway, once it has asked them.
 func (b *bench) resumesElsewhere(claims access.Claims, meanwhile func(next *bench)) *bench {
-	next, server, taken := &bench{TB: b.TB, client: b.client}, serverAt(version.Current), make(chan *takeover)
-	server.Opener = func(*http.Request) delegate.Opener { return next.open }
-	go func() {
-		t, err := server.takeOver(nil, &hello{Hello: &livekitpb.Hello{ParticipantSid: b.meeting.ParticipantSID(3), Client: b.hello.GetClient()}, claims: claims})
-		if err != nil {
-			b.Error(err)
-		}
-		taken <- t
-	}()
-	synctest.Wait()
+	next, now := &bench{TB: b.TB, client: b.client}, b.now
+	t, err := testServer.newTakeover(&hello{Hello: &livekitpb.Hello{ParticipantSid: b.meeting.ParticipantSID(3), Client: b.hello.GetClient()}, claims: claims})
+	if err != nil {
+		b.Fatal(err)
+	}
+	err = errors.Join(t.attach(b.Context(), next.open), t.step(now))
 	meanwhile(next)
-	t := <-taken
+	for ; err == nil && t.call == nil && now.Sub(b.now) < takeoverTimeout; now = now.Add(askInterval / 2) {
+		err = t.step(now)
+	}
+	if err != nil || t.call == nil {
+		b.Fatalf("there is no call (%v)", err)
+	}
 	next.call = t.call
 	b.Cleanup(next.cancel)
 	t.begin(newSocket())
@@ -63,7 +62,7 @@ func (b *bench) asksOf(last *bench) {
 	last.settle()
 	b.hears(`feed{last:%d}`, last.position)
 	b.position = last.position
-	b.queue(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Handover{Handover: last.answered[0]}})
+	b.queue(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Handover{Handover: last.answered[len(last.answered)-1]}})
 }
 
 // recalls gives the owner's answer, with some more tracks.
@@ -83,7 +82,7 @@ func (b *bench) commitMessages() (all string) {
 
 // keepsCommitting plays a working room for a while.
 func (b *bench) keepsCommitting(length time.Duration) (all string) {
-	for end := time.Now().Add(length); time.Now().Before(end); b.pass(10 * time.Millisecond) {
+	for end := b.now.Add(length); b.now.Before(end); b.pass(10 * time.Millisecond) {
 		all += b.commitMessages()
 	}
 	return all
@@ -340,4 +339,28 @@ func TestACrashInAStoreOutageLosesNoPacket(t *testing.T) {
 	if got != "ab" {
 		t.Errorf("the successor commits %q", got)
 	}
+}
+
+// Its successor must skip the lost one's SSN, and so releases the next. Her SDK then takes the lost one for a copy.
+func TestACrashDuringARetransmissionCostsUsrsctpNoPacket(t *testing.T) {
+	knownbug.Expect(t, `the client gets ["b"]`)
+	onBench(t, func(b *bench) {
+		const feed = `feed{events{actor:1 message{data:"%s"}}}`
+		claims := b.lastToken()
+		b.client.releases = true
+		b.roomSays(fmt.Sprintf(feed, "a"))
+		b.client.inbound = nil
+		b.roomSays(fmt.Sprintf(feed, "b"))
+		b.carry()
+		next := b.resumesElsewhere(claims, func(next *bench) {
+			next.hears(feed, "a")
+			next.hears(feed, "b")
+			next.hears(`recalled{sessions:1 transport{} %s}`, strings.Replace(benchRoster, "position:10", fmt.Sprint("position:", next.position), 1))
+		})
+		next.clientSays(`sync{}`)
+		next.pass(time.Second)
+		if got := b.client.newest(); len(got) != 2 {
+			t.Errorf("the client gets %q", got)
+		}
+	})
 }
