@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strconv"
 	"strings"
 
 	pion "github.com/pion/sdp/v3"
@@ -24,65 +25,85 @@ type Endpoint struct {
 	UDP, TCP []netip.AddrPort
 }
 
+// text is a description. pion's builder took over twice as long, and a client is answered at each change of its tracks.
+type text struct{ bytes []byte }
+
+func (t *text) line(parts ...string) {
+	for _, part := range parts {
+		t.bytes = append(t.bytes, part...)
+	}
+	t.bytes = append(t.bytes, "\r\n"...)
+}
+
+func digits(n uint32) string { return strconv.FormatUint(uint64(n), 10) }
+
 // Answer returns the answer of an ICE-lite server.
 func (o *Offer) Answer(at Endpoint) string {
-	answer := &pion.SessionDescription{
-		Origin:      pion.Origin{Username: "-", SessionID: 1, SessionVersion: 1 + o.earlier, NetworkType: "IN", AddressType: "IP4", UnicastAddress: "0.0.0.0"},
-		SessionName: "-", TimeDescriptions: []pion.TimeDescription{{}},
-	}
+	const sectionSize = 1 << 10
+	t := &text{make([]byte, 0, sectionSize*len(o.Sections))}
 	var bundle []string
 	for _, s := range o.Sections {
-		m := &pion.MediaDescription{
-			MediaName:             pion.MediaName{Media: s.name.Media, Protos: s.name.Protos},
-			ConnectionInformation: &pion.ConnectionInformation{NetworkType: "IN", AddressType: "IP4", Address: &pion.Address{Address: "0.0.0.0"}},
-		}
-		answer.WithMedia(m.WithValueAttribute("mid", s.MID))
-		if s.chosen == nil {
-			m.MediaName.Formats = s.name.Formats
-			if s.maxMessage == 0 {
-				continue
-			}
-		}
-		const discardPort = 9
-		m.MediaName.Port.Value = discardPort
-		at.writeTransport(m, o.transport.DtlsPassive)
-		bundle = append(bundle, s.MID)
-		if len(bundle) == 1 {
-			at.writeCandidates(m)
-		}
-		if s.Kind == Data {
-			add(m.WithValueAttribute("sctp-port", "5000"), "max-message-size", "%d", s.maxMessage)
-		} else {
-			s.writeMedia(m)
+		if s.accepted() {
+			bundle = append(bundle, s.MID)
 		}
 	}
-	answer.WithPropertyAttribute("ice-lite")
+	t.line("v=0\r\no=- 1 ", strconv.FormatUint(1+o.earlier, 10), " IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\na=ice-lite")
 	if o.bundled {
-		answer.WithValueAttribute("group", "BUNDLE "+strings.Join(bundle, " "))
+		t.line("a=group:BUNDLE ", strings.Join(bundle, " "))
 	}
 	if o.mixedExtensions {
-		answer.WithPropertyAttribute("extmap-allow-mixed")
+		t.line("a=extmap-allow-mixed")
 	}
-	text, _ := answer.Marshal() // It has no way to fail.
-	return string(text)
+	transport := at.transportLines(o.transport.DtlsPassive)
+	for _, s := range o.Sections {
+		s.writeHead(t)
+		if !s.accepted() {
+			continue
+		}
+		t.line(transport)
+		if s.MID == bundle[0] {
+			at.writeCandidates(t)
+		}
+		if s.Kind == Data {
+			t.line("a=sctp-port:5000\r\na=max-message-size:", strconv.Itoa(s.maxMessage))
+		} else {
+			s.writeMedia(t)
+		}
+	}
+	return string(t.bytes)
 }
 
-func add(m *pion.MediaDescription, key, format string, args ...any) {
-	m.WithValueAttribute(key, fmt.Sprintf(format, args...))
+func (s *Section) accepted() bool { return s.chosen != nil || s.maxMessage != 0 }
+
+func (s *Section) writeHead(t *text) {
+	const discardPort, rejected = " 9 ", " 0 "
+	port, formats := rejected, s.name.Formats
+	if s.accepted() {
+		port = discardPort
+	}
+	if s.chosen != nil {
+		formats = nil
+	}
+	for _, f := range s.chosen {
+		formats = append(formats, digits(f.payloadType))
+		if f.rtx != 0 {
+			formats = append(formats, digits(f.rtx))
+		}
+	}
+	t.line("m=", s.name.Media, port, strings.Join(s.name.Protos, "/"), " ", strings.Join(formats, " "))
+	t.line("c=IN IP4 0.0.0.0\r\na=mid:", s.MID)
 }
 
-func (at Endpoint) writeTransport(m *pion.MediaDescription, clientPassive bool) {
+func (at Endpoint) transportLines(clientPassive bool) string {
 	setup := "passive"
 	if clientPassive {
 		setup = "active"
 	}
-	m.WithICECredentials(at.Ufrag, at.Password).
-		WithFingerprint("sha-256", strings.ReplaceAll(fmt.Sprintf("% X", at.Fingerprint), " ", ":")).
-		WithValueAttribute("setup", setup).
-		WithPropertyAttribute("rtcp-mux")
+	fingerprint := strings.ReplaceAll(fmt.Sprintf("% X", at.Fingerprint), " ", ":")
+	return "a=ice-ufrag:" + at.Ufrag + "\r\na=ice-pwd:" + at.Password + "\r\na=fingerprint:sha-256 " + fingerprint + "\r\na=setup:" + setup + "\r\na=rtcp-mux"
 }
 
-func (at Endpoint) writeCandidates(m *pion.MediaDescription) {
+func (at Endpoint) writeCandidates(t *text) {
 	// The type preferences of RFC 8445 section 5.1.2.2 and RFC 6544 section 4.2.
 	const udpPreference, tcpPreference = 126, 90
 	for i, address := range slices.Concat(at.UDP, at.TCP) {
@@ -90,53 +111,54 @@ func (at Endpoint) writeCandidates(m *pion.MediaDescription) {
 		if i >= len(at.UDP) {
 			protocol, preference, suffix = "tcp", tcpPreference, " tcptype passive"
 		}
-		add(m, "candidate", "%d 1 %s %d %s %d typ host%s", i+1, protocol, preference<<24|(0xffff-i)<<8|0xff, address.Addr(), address.Port(), suffix)
+		t.line(fmt.Sprintf("a=candidate:%d 1 %s %d %s %d typ host%s", i+1, protocol, preference<<24|(0xffff-i)<<8|0xff, address.Addr(), address.Port(), suffix))
 	}
-	m.WithPropertyAttribute("end-of-candidates")
+	t.line("a=end-of-candidates")
 }
 
-func (s *Section) writeMedia(m *pion.MediaDescription) {
-	s.writeFormats(m)
-	directions := map[[2]bool]string{{false, false}: "inactive", {true, false}: "sendonly", {false, true}: "recvonly", {true, true}: "sendrecv"}
+// directions is by whether the server sends, and whether it receives.
+var directions = map[[2]bool]string{{false, false}: "inactive", {true, false}: "sendonly", {false, true}: "recvonly", {true, true}: "sendrecv"}
+
+func (s *Section) writeMedia(t *text) {
+	s.writeFormats(t)
 	// An offer of inactive has pion stop the section's receiver for good.
-	m.WithPropertyAttribute(directions[[2]bool{s.played, s.track != nil || s.offer.own && !s.played}])
+	t.line("a=", directions[[2]bool{s.played, s.track != nil || s.offer.own && !s.played}])
 	if s.track != nil {
-		s.writePublished(m)
+		s.writePublished(t)
 	}
 	if s.played {
-		s.writePlayed(m)
+		s.writePlayed(t)
 	}
 }
 
-func (s *Section) writeFormats(m *pion.MediaDescription) {
+func (s *Section) writeFormats(t *text) {
 	if s.attributes.has("rtcp-rsize") {
-		m.WithPropertyAttribute("rtcp-rsize")
+		t.line("a=rtcp-rsize")
 	}
 	var understood []string
 	if s.Kind == Video {
 		understood = []string{"nack", "nack pli", "ccm fir"}
 	}
 	for _, e := range s.extensions {
-		add(m, "extmap", "%d%s %s", e.id, e.direction, e.uri)
+		t.line("a=extmap:", digits(e.id), e.direction, " ", e.uri)
 		if e.uri == pion.TransportCCURI {
 			understood = append(understood, "transport-cc")
 		}
 	}
 	for _, f := range s.chosen {
-		m.MediaName.Formats = append(m.MediaName.Formats, fmt.Sprint(f.payloadType))
-		add(m, "rtpmap", "%d %s", f.payloadType, f.encoding)
+		own := digits(f.payloadType)
+		t.line("a=rtpmap:", own, " ", f.encoding)
 		if parameters := s.answerParameters(f); parameters != "" {
-			add(m, "fmtp", "%d %s", f.payloadType, parameters)
+			t.line("a=fmtp:", own, " ", parameters)
 		}
 		for payloadType, feedback := range s.attributes.each("rtcp-fb") {
 			if (payloadType == "*" || number(payloadType) == f.payloadType) && slices.Contains(understood, feedback) {
-				add(m, "rtcp-fb", "%d %s", f.payloadType, feedback)
+				t.line("a=rtcp-fb:", own, " ", feedback)
 			}
 		}
 		if f.rtx != 0 {
-			m.MediaName.Formats = append(m.MediaName.Formats, fmt.Sprint(f.rtx))
-			add(m, "rtpmap", "%d rtx/90000", f.rtx)
-			add(m, "fmtp", "%d apt=%d", f.rtx, f.payloadType)
+			t.line("a=rtpmap:", digits(f.rtx), " rtx/90000")
+			t.line("a=fmtp:", digits(f.rtx), " apt=", own)
 		}
 	}
 }
@@ -154,26 +176,26 @@ func (s *Section) answerParameters(f format) string {
 	return "minptime=10;useinbandfec=1"
 }
 
-func (s *Section) writePublished(m *pion.MediaDescription) {
+func (s *Section) writePublished(t *text) {
 	if len(s.track.Layers) > 1 {
 		for _, layer := range s.track.Layers {
-			add(m, "rid", "%s recv", layer.Rid)
+			t.line("a=rid:", layer.Rid, " recv")
 		}
 		streams, _ := s.attributes.after("simulcast", "send")
-		add(m, "simulcast", "recv %s", streams)
+		t.line("a=simulcast:recv ", streams)
 	}
 }
 
-func (s *Section) writePlayed(m *pion.MediaDescription) {
-	msid := cmp.Or(s.Stream, streamID) + " " + cmp.Or(s.Track, fmt.Sprintf("%s%d", s.Kind, s.SSRC))
-	m.WithValueAttribute("msid", msid)
-	ssrcs := []uint32{s.SSRC}
+func (s *Section) writePlayed(t *text) {
+	stream, track := cmp.Or(s.Stream, streamID), cmp.Or(s.Track, string(s.Kind)+digits(s.SSRC))
+	t.line("a=msid:", stream, " ", track)
+	ssrcs := []string{digits(s.SSRC)}
 	if slices.ContainsFunc(s.chosen, func(f format) bool { return f.rtx != 0 }) {
-		ssrcs = append(ssrcs, s.SSRC+1)
-		add(m, "ssrc-group", "FID %d %d", s.SSRC, s.SSRC+1)
+		ssrcs = append(ssrcs, digits(s.SSRC+1))
+		t.line("a=ssrc-group:FID ", ssrcs[0], " ", ssrcs[1])
 	}
 	for _, ssrc := range ssrcs {
-		add(m, "ssrc", "%d cname:%s", ssrc, cmp.Or(s.Stream, streamID))
-		add(m, "ssrc", "%d msid:%s", ssrc, msid)
+		t.line("a=ssrc:", ssrc, " cname:", stream)
+		t.line("a=ssrc:", ssrc, " msid:", stream, " ", track)
 	}
 }

@@ -59,7 +59,7 @@ type extension struct {
 
 func newSection(o *Offer, session attributes, m *pion.MediaDescription) *Section {
 	s := &Section{Kind: Kind(m.MediaName.Media), offer: o, name: m.MediaName, attributes: m.Attributes}
-	s.MID = s.attributes.first("mid")
+	s.MID = strings.Clone(s.attributes.first("mid")) // A part of the text would keep all of it in memory.
 	if s.Kind != Audio && s.Kind != Video || !s.usable() {
 		return s
 	}
@@ -227,7 +227,7 @@ func (s *Section) simulcast() []*signalpb.Layer {
 			return nil
 		}
 		layers = append(layers, &signalpb.Layer{
-			Rid: rid, Width: number(parameter(limits, "max-width")), Height: number(parameter(limits, "max-height")), Bitrate: number(parameter(limits, "max-br")),
+			Rid: strings.Clone(rid), Width: number(parameter(limits, "max-width")), Height: number(parameter(limits, "max-height")), Bitrate: number(parameter(limits, "max-br")),
 		})
 	}
 	if len(layers) < 2 || s.Kind != Video {

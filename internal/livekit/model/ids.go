@@ -25,16 +25,18 @@ type Meeting struct {
 
 // tag makes a sid unique among meetings, as apps that use one for a database key expect.
 func (m Meeting) tag() string {
+	const digits = 13
 	h := fnv.New64a()
-	_, _ = fmt.Fprint(h, m.Life, " ", m.Name) // A hash takes any write.
-	return fmt.Sprintf("%013s", strconv.FormatUint(h.Sum64(), 36))
+	_, _ = h.Write(append(append(strconv.AppendUint(make([]byte, 0, 64), m.Life, 10), ' '), m.Name...)) // A hash takes any write.
+	tag := strconv.FormatUint(h.Sum64(), 36)
+	return strings.Repeat("0", digits-len(tag)) + tag
 }
 
 // SID returns LiveKit's id of the meeting.
 func (m Meeting) SID() string { return "RM_" + m.tag() }
 
 // ParticipantSID returns LiveKit's id of a participant.
-func (m Meeting) ParticipantSID(id uint32) string { return fmt.Sprint("PA_", m.tag(), id) }
+func (m Meeting) ParticipantSID(id uint32) string { return "PA_" + m.tag() + strconv.FormatUint(uint64(id), 10) }
 
 // ParticipantID reverses ParticipantSID. It returns 0 for what is no sid of this meeting.
 func (m Meeting) ParticipantID(sid string) uint32 {

@@ -18,8 +18,8 @@ const (
 	sendWindow = 256 << 10
 	// introductionWait is how far a packet may overtake the news of its sender, which goes by the WebSocket.
 	introductionWait = 300 * time.Millisecond
-	// A token's position is renewed this soon after a delivery, which is well within the 30 s for which clients know
-	// a copy, and this soon after any other event, which is well within the history that a room keeps.
+	// A token's position is renewed once deliveries have paused for deliveredRenewal, since a client forgets how far it has come
+	// 30 s after the last. In any case it is renewed after positionRenewal, which is well within the history that a room keeps.
 	deliveredRenewal, positionRenewal = 2 * time.Second, 10 * time.Second
 )
 
@@ -48,6 +48,8 @@ type deliveries struct {
 	withholding bool
 	// floor is the first position from which the stay's feed can be read. The client has had all through had, which was last saved.
 	floor, had, saved uint64
+	// delivered is when the client last acknowledged a packet.
+	delivered time.Time
 	// known is the highest id of somebody of whom the client has been told.
 	known uint32
 	// inheriting says that the client may have had some of the held packets from another gateway.
@@ -101,7 +103,7 @@ func (ds *deliveries) addLossy(m *signalpb.LossyMessage) {
 // settle forgets the packets that the client has acknowledged.
 func (ds *deliveries) settle() {
 	for len(ds.sent) > 0 && ds.to.channels.Delivered(ds.sent[0].receipt) {
-		ds.had, ds.sent = max(ds.had, ds.sent[0].position), ds.sent[1:]
+		ds.had, ds.sent, ds.delivered = max(ds.had, ds.sent[0].position), ds.sent[1:], ds.now
 	}
 }
 
@@ -181,7 +183,7 @@ func (ds *deliveries) staleAfter() time.Duration {
 	switch position := ds.before(ds.sent, ds.held); {
 	case position == ds.saved || ds.version() < version.MovingCalls:
 		return tokenRenewal
-	case ds.had > ds.saved:
+	case ds.had > ds.saved && ds.since(ds.delivered) >= deliveredRenewal:
 		return deliveredRenewal
 	}
 	return positionRenewal

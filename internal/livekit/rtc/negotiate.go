@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/sdp"
@@ -25,7 +26,7 @@ type negotiator struct {
 	publications  *publications
 	subscriptions *subscriptions
 
-	// last is the client's last offer, and answer is that one's until it has been sent.
+	// last stands for the client's last offer, and answer is that one's until it has been sent.
 	last   *sdp.Offer
 	answer *livekitpb.Description
 	// awaited counts the ticks since the client was asked for an offer or an answer, from 1, or is 0.
@@ -34,6 +35,8 @@ type negotiator struct {
 	offers uint32
 	kinds  []sdp.Kind
 	due    bool
+	// agreed is the last revision of the subscriptions that needed no negotiation.
+	agreed int
 	// decoy says that the next offer is to have false ICE credentials, and that another follows it.
 	decoy bool
 }
@@ -64,7 +67,8 @@ func (n *negotiator) takeOffer(m *livekitpb.Description) {
 	n.complete(offer)
 	n.up.expect(offer.Transport())
 	n.publications.publish(fresh)
-	n.last, n.answer, answer.Sdp = offer, answer, offer.Answer(n.up.endpoint)
+	n.last = sdp.Resumed(offer.Transport(), strings.Clone(offer.Ufrag), offer.Earlier())
+	n.answer, answer.Sdp = answer, offer.Answer(n.up.endpoint)
 }
 
 func (n *negotiator) sendAnswer() {
@@ -104,6 +108,10 @@ func (n *negotiator) catchUp() {
 	if n.awaited != 0 || n.answer != nil || n.socket == nil {
 		return
 	}
+	n.subscriptions.decide()
+	if n.agreed == n.subscriptions.revision && !n.due {
+		return
+	}
 	switch lacking, outdated := n.subscriptions.outdated(); {
 	case n.up != n.down && (outdated || n.due || n.offers == 0):
 		n.offer(lacking)
@@ -112,6 +120,7 @@ func (n *negotiator) catchUp() {
 		wanted := &livekitpb.SectionsWanted{Audio: uint32(lacking[sdp.Audio]), Video: uint32(lacking[sdp.Video])}
 		n.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_SectionsWanted{SectionsWanted: wanted}})
 	default:
+		n.agreed = n.subscriptions.revision
 		return
 	}
 	n.awaited = 1

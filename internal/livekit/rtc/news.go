@@ -165,6 +165,9 @@ func (n *news) overtakes(d *departure) bool {
 
 // flush lists departures first, since clients go by identity, and somebody may have come back.
 func (n *news) flush() {
+	if len(n.departures)+len(n.stale) == 0 && !n.unsaved && !n.staleRoom {
+		return
+	}
 	var changed []*livekitpb.ParticipantInfo
 	for i := range n.departures {
 		if d := &n.departures[i]; !d.told && !n.overtakes(d) {

@@ -34,6 +34,7 @@ func (c *call) welcome(sock *socket) {
 			c.negotiator.sendAnswer()
 		}
 	}
+	c.hello.Offer, c.hello.Tracks = nil, nil
 }
 
 func (c *call) resume(sock *socket, h *hello) {

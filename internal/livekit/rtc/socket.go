@@ -50,14 +50,17 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request) *socket {
 }
 
 func (s *socket) write() {
-	for range s.output.Filled {
+	// One timer costs less than a context for each message.
+	stuck := time.AfterFunc(writeTimeout, func() { _ = s.conn.CloseNow() })
+	defer stuck.Stop()
+	for stuck.Stop(); ; stuck.Stop() {
+		<-s.output.Filled
 		for _, message := range s.output.Take() {
 			if message == nil {
 				return
 			}
-			ctx, cancel := context.WithTimeout(context.Background(), writeTimeout)
-			err := s.conn.Write(ctx, websocket.MessageBinary, message)
-			cancel()
+			stuck.Reset(writeTimeout)
+			err := s.conn.Write(context.Background(), websocket.MessageBinary, message)
 			if err != nil || s.unsent.Add(-int64(len(message))) > maxUnsent {
 				return
 			}

@@ -54,6 +54,8 @@ type subscriptions struct {
 	// idle counts the last description's sections that could receive, and do not.
 	idle      map[sdp.Kind]int
 	confirmed *signalpb.Route
+	// revision rises with each change of the above. Most steps bring none, and catchUp has then nothing to do since it saw caughtUp.
+	revision, caughtUp int
 }
 
 func newSubscriptions(s *stay, receiver *delegate.Delegate) *subscriptions {
@@ -76,6 +78,7 @@ func (ss *subscriptions) decide() {
 	if !ss.changed {
 		return
 	}
+	ss.revision++
 	ss.tellBarred()
 	ss.takeAddedSlots()
 	videos := ss.best(sdp.Video, room.MaxTiles)
@@ -162,6 +165,7 @@ func (ss *subscriptions) reuseIfIgnored(slot int) {
 	ss.after(renewalWait, func() {
 		if s := &ss.slots[slot]; s.track == 0 && s.renewing != nil {
 			s.ssrc = 0
+			ss.revision++
 		}
 	})
 }
@@ -203,6 +207,7 @@ func (ss *subscriptions) outdated() (lacking map[sdp.Kind]int, outdated bool) {
 func (ss *subscriptions) place(offer *sdp.Offer) (sids map[string]string) {
 	ss.decide()
 	ss.placements++
+	ss.revision++
 	open := slices.DeleteFunc(slices.Clone(offer.Sections), func(s *sdp.Section) bool { return !s.Receives })
 	for _, t := range ss.unplaced() {
 		rested := slices.IndexFunc(open, func(section *sdp.Section) bool {
@@ -239,7 +244,12 @@ func (ss *subscriptions) place(offer *sdp.Offer) (sids map[string]string) {
 }
 
 // told says that the client has applied the description of a placement.
-func (ss *subscriptions) told(placement int) { ss.known = max(ss.known, placement) }
+func (ss *subscriptions) told(placement int) {
+	if placement > ss.known {
+		ss.known = placement
+		ss.revision++
+	}
+}
 
 // untold reports whether any slot waits for that.
 func (ss *subscriptions) untold() bool {
@@ -249,6 +259,10 @@ func (ss *subscriptions) untold() bool {
 // catchUp asks the room for what each slot should play, and lets it move slots to SSRCs that the client now knows.
 func (ss *subscriptions) catchUp() {
 	ss.decide()
+	if ss.caughtUp == ss.revision {
+		return
+	}
+	ss.caughtUp = ss.revision
 	ready := true
 	for i := range ss.slots {
 		s, next := &ss.slots[i], &signalpb.Subscription{Slot: uint32(i)}
@@ -256,8 +270,9 @@ func (ss *subscriptions) catchUp() {
 			continue
 		}
 		ready = ready && (s.track == 0 || s.ssrc == ss.ssrc(i) && s.since <= ss.known)
-		if ss.roster.Track(s.playing) == nil {
+		if s.playing != 0 && ss.roster.Track(s.playing) == nil {
 			s.playing, s.layer = 0, 0 // The room has cleared the slot by itself.
+			ss.revision++
 		}
 		if t := ss.want(s.track); t != nil && (s.since <= ss.known || s.playing == t.Id) && !ss.byTrack[t.Id].settings.GetDisabled() {
 			next.Track, next.Layer = t.Id, ss.layer(t)
@@ -277,12 +292,16 @@ func (ss *subscriptions) catchUp() {
 func (ss *subscriptions) note(sub *signalpb.Subscription) {
 	if sub != nil && int(sub.Slot) < len(ss.slots) {
 		ss.slots[sub.Slot].playing, ss.slots[sub.Slot].layer = sub.Track, sub.Layer
+		ss.revision++
 	}
 }
 
 func (ss *subscriptions) ask(next *signalpb.Subscription) {
 	ss.slots[next.Slot].asking = true
-	answered := func() { ss.slots[next.Slot].asking = false }
+	answered := func() {
+		ss.slots[next.Slot].asking = false
+		ss.revision++
+	}
 	ss.receiver.Request(&signalpb.Change{Kind: &signalpb.Change_Subscribe{Subscribe: next}}, func(_ *signalpb.Event, why *signalpb.Error) {
 		if why == nil {
 			answered()

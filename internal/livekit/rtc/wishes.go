@@ -35,8 +35,8 @@ type wishes struct {
 	// talked has, for each participant, how many lists of talkers had come when she was last in one.
 	talked map[uint32]int
 	lists  int
-	// changed says that the decision may be out of date.
-	changed bool
+	// changed says that the decision may be out of date, and crowded that it has ever depended on who talks.
+	changed, crowded bool
 	// placed has the tracks that another gateway gave the client. It is to have only those until it says what it wants.
 	placed map[uint32]bool
 	// barred has the tracks that the client has been told it may not have, or is nil if it may have missed some of that.
@@ -127,7 +127,7 @@ func (w *wishes) tellFailed(sid string, why livekitpb.SubscribeFailed_Why) {
 }
 
 func (w *wishes) hear(talking []uint32) {
-	w.lists, w.changed = w.lists+1, true
+	w.lists, w.changed = w.lists+1, w.changed || w.crowded
 	maps.DeleteFunc(w.talked, func(id uint32, _ int) bool { return w.roster.Participant(id) == nil })
 	for _, id := range talking {
 		w.talked[w.roster.Track(id).GetParticipant()] = w.lists
@@ -154,6 +154,7 @@ func (w *wishes) best(kind sdp.Kind, slots int) (tracks []*signalpb.Track) {
 	if len(tracks) <= slots {
 		return tracks
 	}
+	w.crowded = true
 	class := func(t *signalpb.Track) int {
 		switch {
 		case t.Muted:
