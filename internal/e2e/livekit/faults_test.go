@@ -202,7 +202,7 @@ func TestACallSurvivesItsWorkers(t *testing.T) {
 func TestACallSurvivesItsGatewaysAndRelays(t *testing.T) {
 	each(t, defaults, func(t *testing.T, kind sdk) {
 		s := newStudio(t, relayed)
-		ada := s.inviteByProxy(kind, "ada")
+		ada := s.inviteByProxy(kind)
 		counted := s.count(ada)
 		for _, relay := range s.cluster.Processes(cluster.Relay) {
 			s.check(relay.Kill())

@@ -32,7 +32,7 @@ func TestMeasureEachProcessFailing(t *testing.T) {
 				t.Run(fmt.Sprint(path, "/", role, "/", what), func(t *testing.T) {
 					each(t, defaults, func(t *testing.T, kind sdk) {
 						s := newStudio(t, cluster.Config{Gateways: 2, Workers: 2, Relays: relays})
-						s.measure(s.inviteByProxy(kind, "ada"), fault, what == "pause", role)
+						s.measure(s.inviteByProxy(kind), fault, what == "pause", role)
 					})
 				})
 			}
@@ -44,7 +44,7 @@ func TestMeasureAHostFailing(t *testing.T) {
 	measuring(t)
 	each(t, defaults, func(t *testing.T, kind sdk) {
 		s := newStudio(t, relayed)
-		s.measure(s.inviteByProxy(kind, "ada"), kill, false, cluster.Worker, cluster.Gateway, cluster.Relay)
+		s.measure(s.inviteByProxy(kind), kill, false, cluster.Worker, cluster.Gateway, cluster.Relay)
 	})
 }
 

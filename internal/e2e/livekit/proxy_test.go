@@ -34,7 +34,8 @@ func (s *studio) proxy() string {
 	return "ws://" + address
 }
 
-func (s *studio) inviteByProxy(kind sdk, identity string) *guest {
+func (s *studio) inviteByProxy(kind sdk) *guest {
+	const identity = "ada"
 	s.Helper()
 	g := s.start(kind, s.proxy(), s.token(s.key(), identity), identity)
 	g.sees(time.Time{}, 1, "joined")

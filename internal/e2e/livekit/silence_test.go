@@ -99,7 +99,7 @@ func (s *studio) logged(p *cluster.Process, words string) int {
 func TestAGatewayThatCrashesLosesNoPacket(t *testing.T) {
 	t.Parallel()
 	s := newStudio(t, relayed)
-	ada := s.inviteByProxy(golang, "ada")
+	ada := s.inviteByProxy(golang)
 	s.exchanges(ada)
 	gateway := s.serving(cluster.Gateway)
 	s.check(gateway.Pause())

@@ -36,7 +36,9 @@ func (m Meeting) tag() string {
 func (m Meeting) SID() string { return "RM_" + m.tag() }
 
 // ParticipantSID returns LiveKit's id of a participant.
-func (m Meeting) ParticipantSID(id uint32) string { return "PA_" + m.tag() + strconv.FormatUint(uint64(id), 10) }
+func (m Meeting) ParticipantSID(id uint32) string {
+	return "PA_" + m.tag() + strconv.FormatUint(uint64(id), 10)
+}
 
 // ParticipantID reverses ParticipantSID. It returns 0 for what is no sid of this meeting.
 func (m Meeting) ParticipantID(sid string) uint32 {

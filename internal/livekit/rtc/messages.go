@@ -224,11 +224,12 @@ func (ms *messages) finish() bool {
 
 func (ms *messages) tick() {
 	ms.gap++
-	if ms.from.channels.Stalled(ms.now.Add(-tick)) { // What she repeats may be waiting in her SCTP.
+	switch {
+	case ms.from.channels.Stalled(ms.now.Add(-tick)): // What she repeats may be waiting in her SCTP.
 		ms.gap, ms.repeats = 0, ms.now.Add(repeatWait)
-	} else if len(ms.order.early) == 0 {
+	case len(ms.order.early) == 0:
 		ms.gap = 0
-	} else if ms.gap%gapTicks == 0 {
+	case ms.gap%gapTicks == 0:
 		ms.skipGaps()
 	}
 }

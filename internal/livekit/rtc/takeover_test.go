@@ -261,6 +261,20 @@ func TestACrashLosesNoPacketThatWaitsForOneWhichTheSDKWillRepeat(t *testing.T) {
 	})
 }
 
+func TestANumberThatIsNeverSentHoldsLaterPacketsUpNoLongerAfterACrash(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.sends("a")
+		b.keepsCommitting(time.Second)
+		next := b.crashes()
+		next.keepTicking()
+		b.client.sequence++
+		next.sends("cd")
+		if got := next.keepsCommitting(repeatWait + tick); got != "cd" {
+			t.Errorf("the successor commits %q", got)
+		}
+	})
+}
+
 func TestARefusedPacketHoldsNoneUpAfterACrash(t *testing.T) {
 	onBench(t, func(b *bench) {
 		b.sends("a", "nobody")

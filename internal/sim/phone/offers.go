@@ -140,7 +140,8 @@ func (o *offers) restart() {
 }
 
 func (o *offers) negotiate() {
-	if o.again = o.open; o.open {
+	o.again = o.open
+	if o.open {
 		return
 	}
 	o.id, o.open = o.id+1, true
