@@ -74,6 +74,8 @@ func (a *attendee) event(e *signalpb.Event) {
 	case e.GetMessage() != nil:
 		a.messages.Add(1)
 		a.read(e.GetMessage().Data)
+	case e.GetBarred() != nil && a.name == "ada":
+		a.m.barredAbsent.Store(true)
 	case e.GetMuted() != nil && a.name == "ada":
 		a.m.silenced.CompareAndSwap(0, int64(a.m.Recorder.Now()))
 		signal(a.sawMute)

@@ -31,6 +31,8 @@ type meeting struct {
 	ada, bob  *attendee
 	// silenced is when Ada heard that Bob is muted for good.
 	silenced atomic.Int64
+	// barredAbsent says that Ada's denial found its guest no longer waiting.
+	barredAbsent atomic.Bool
 	talking  sync.WaitGroup
 }
 
@@ -112,12 +114,20 @@ func (m *meeting) holdGuests() {
 			}
 		}
 		if deny {
-			m.expect("guest.denied " + name)
 			m.refuse(signed, "a denied guest's")
+			m.expect(m.lastWordOn(name))
 		} else {
 			m.expect("guest.admitted "+name, "participant.joined "+name)
 		}
 	}
+}
+
+// lastWordOn returns the webhook that ends a denied guest's wait. One who had been dropped by then is only barred.
+func (m *meeting) lastWordOn(guest string) string {
+	if m.barredAbsent.Load() {
+		return "guest.left " + guest
+	}
+	return "guest.denied " + guest
 }
 
 // silence takes the microphone from Bob, whose client never hears of it and talks on.
