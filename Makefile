@@ -156,7 +156,7 @@ test-livekit: browsers livekit-clients
 bench-livekit: programs livekit-clients
 	go test -tags faults -count 1 -timeout 0 -parallel $$((3 * $(JOBS))) -run Measure -v ./$(LIVEKIT) -rounds 3 | grep -v '^=== '
 
-# An outside check of the promises, in about 8 minutes: see audit/README.md.
+# An outside check of the promises, in about 13 minutes: see audit/README.md.
 # SEED=N draws the same rooms and faults again. HOSTS=1 adds network namespaces and partitions.
 audit: build
 	go build -o bin/audit ./audit

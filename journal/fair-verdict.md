@@ -36,6 +36,9 @@ With 3 to 29% of the time discounted, the first two defects then failed 5 of 6 r
 ## What it does not cover
 
 - **Ordinary neighbours.** A compiler on the same cores cannot delay a real-time sleeper, by design. One run beside such work was void, since its generator stalled for 181 ms while no control was late. That still fails a test.
+  To check that cause, we played `zone-cut` on three cores, three times alone and three times beside `go build -a std`, in turns, and read from `/proc` how long the generator's threads waited for a core.
+  Alone, the generator's longest lag was 9 to 14 ms and every run passed. Beside the compiler it was 0.7 to 1.6 s, its threads waited over 100 ms at a time, no control was late, and every run was void.
+  So the void is right, and `make test` needs cores that do nothing else. We did not make the queue outrank its neighbours: with autogroups on, Linux shares a core equally among sessions, whatever their processes' priority.
 - **A planted defect in each large run,** which would void the run unless it is found, is not built.
 - **Stalls of a gateway's, a relay's or the store's own host** have no control. On one machine they share the generator's cores.
-- **The audit and the browsers' tests** use no controls yet. The queue only says, beside a failure, how long that job's cores stood still.
+- **The browsers' tests** use no controls yet. The queue only says, beside a failure, how long that job's cores stood still.

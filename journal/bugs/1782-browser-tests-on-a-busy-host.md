@@ -36,3 +36,8 @@ We left the test as it is. With a viewer it would also pass if a worker always s
 
 With 30% of each core taken in bursts of 75 to 225 ms, and compilers beside it, one of ten tests in two runs failed: "standbys are replaced without the loss of a packet" lost 9.
 Its workers stood still for up to 222 ms again and again, and the room was drained in the middle of the test. That test counts on a quiet machine. The failure of all five did not return.
+
+## Under a fifth of every core
+
+With a real-time process taking a fifth of three cores at once, in bursts of 60 to 180 ms, and no compiler beside it, `standby.test.ts` passed 20 of 20 tests in four runs, and `network.test.ts` 14 of 14 in two.
+Every failure of either has had other work on its cores, or stalls of over 200 ms, at which lantern rightly moves the room. We could not repeat one without those, so the cause of the failure of all five remains unproven.
