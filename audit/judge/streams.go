@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/audit/record"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -107,12 +109,16 @@ func (r *receiver) receive(d *direction, at moment, p packet, index uint64, payl
 	}
 	f := fragment{sequence: p.sequence, first: true, last: true, data: payload}
 	track := be.Uint32(p.csrcs[4:])
-	onlyEarlier := false
+	noFrame := false
 	switch p.payloadType {
 	case r.s.transport.GetOpusPayloadType():
+		if track == 0 {
+			r.checkRouteInMedia(at, epoch, payload)
+			noFrame = true
+		}
 	case r.s.transport.GetRedPayloadType():
 		earlier, primary, back := parseRED(payload)
-		f.data, onlyEarlier = primary, earlier != nil && len(primary) == 0
+		f.data, noFrame = primary, earlier != nil && len(primary) == 0
 		if earlier != nil {
 			r.carried[packetID{p.ssrc, p.sequence - back, epoch}] = true
 			r.tally["redundant audio packets"]++
@@ -129,9 +135,20 @@ func (r *receiver) receive(d *direction, at moment, p packet, index uint64, payl
 	if !repair && !stale {
 		st.timestamps.add(at, epoch, p.timestamp, 32)
 	}
-	if !onlyEarlier {
+	if !noFrame {
 		r.carried[packetID{p.ssrc, p.sequence, epoch}] = true
 		r.assemble(at, frameID{p.ssrc, p.timestamp}, f, track)
+	}
+}
+
+// checkRouteInMedia takes what an owner sends in place of sound to somebody who has no gateway.
+func (r *receiver) checkRouteInMedia(at moment, epoch uint64, payload []byte) {
+	r.tally["routes in the media"]++
+	var m signalpb.ServerMessage
+	err := proto.Unmarshal(payload, &m)
+	isRoute := err == nil && m.GetRoute() != nil && m.Epoch == epoch
+	if !isRoute || !r.s.transport.GetRoutesInMedia() {
+		r.fail(Media, at, "%v got a packet of track 0 that is no route of epoch %d for her", r.s, epoch)
 	}
 }
 
