@@ -33,7 +33,7 @@ type meeting struct {
 	silenced atomic.Int64
 	// barredAbsent says that Ada's denial found its guest no longer waiting.
 	barredAbsent atomic.Bool
-	talking  sync.WaitGroup
+	talking      sync.WaitGroup
 }
 
 // StartMeetings holds one meeting after another under each of some names, until ctx ends.
