@@ -519,3 +519,20 @@ func (d *desk) reloadAsModerator() *deskSession {
 	token.Grants.Moderate = true
 	return d.join(token)
 }
+
+func TestARejoinByAPassShedsNoMuteThatHerClientMayHaveMissed(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		const microphone = `publish{source:SOURCE_MICROPHONE codec:CODEC_OPUS mid:"a" layers{}}`
+		b, first := a.next("b"), a.join(a.follower("ada"))
+		a.moveAll("b")
+		pass := b.byPass(first.moved, a)
+		pass.Transport.GatewayDtls, pass.Transport.OpusPayloadType = true, 111
+		ada := b.join(pass)
+		ada.ask(microphone)
+		b.admin(fmt.Sprintf(`mute{track:%d muted:true}`, b.state().Tracks()[0].Id))
+		pass.Previous = ada.stay()
+		b.join(pass).ask(microphone)
+		a.w.Run(50 * ms)
+		expect(t, "her microphone is muted", b.state().Tracks()[0].Muted, true)
+	})
+}

@@ -12,7 +12,7 @@ var timed = []group{moved, invited, goneGuests}
 
 // PassDeadlines returns the entry that ends all of those whose time will be up by then, or nil if there are none.
 func (e *Entrance) PassDeadlines(then time.Duration) *logpb.Entry {
-	isDue := func(r record) bool { return r.lapsed(then.Microseconds()) != r }
+	isDue := func(r *record) bool { return r.lapsed(then.Microseconds()) != *r }
 	if !slices.ContainsFunc(timed, func(g group) bool { return e.people.anyIn(g, isDue) }) {
 		return nil
 	}

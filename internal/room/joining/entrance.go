@@ -41,7 +41,7 @@ type Entrance struct {
 
 	// policy is nil until it is first set. It is replaced and never changed.
 	policy *signalpb.Policy
-	people people
+	people *people
 	// exits has the ids of the last visible sessions to end, oldest first.
 	exits []*logpb.Exit
 	// spent has the secrets of the last to leave.
@@ -57,7 +57,8 @@ type Entrance struct {
 
 // Restore is the inverse of SaveTo. A snapshot has a list for each group of people.
 func Restore(from *logpb.State, present Participants, meetings *epochs.Meetings) Entrance {
-	p := people{byIdentity: map[string]record{}, bySecret: map[uint64]string{}, attended: from.Attended}
+	departed := len(from.Formers) + len(from.Decided) + len(from.Sleepers)
+	p := &people{byIdentity: make(map[string]*filed, departed), bySecret: make(map[uint64]string, len(from.Sleepers)), attended: from.Attended}
 	for _, f := range slices.Concat(from.Decided, from.Sleepers) {
 		p.change(f.Identity, func(r *record) { r.last, r.archived = f, true })
 	}
@@ -90,14 +91,14 @@ func Restore(from *logpb.State, present Participants, meetings *epochs.Meetings)
 
 // SaveTo fills in this part of a snapshot, which then shares memory with e.
 func (e *Entrance) SaveTo(to *logpb.State) {
-	p, last := &e.people, func(r record) *logpb.Former { return r.last }
+	p, last := e.people, func(r *record) *logpb.Former { return r.last }
 	to.Formers, to.Decided, to.Sleepers, to.Attended = listOf(p, recent, last), listOf(p, decided, last), listOf(p, dormant, last), p.attended
-	to.Guests = listOf(p, waiting, func(r record) *logpb.Guest { return r.guest })
-	to.GuestExits = listOf(p, goneGuests, func(r record) *logpb.Exit { return r.guestExit })
-	to.Returning = listOf(p, returning, func(r record) *signalpb.Guest { return &signalpb.Guest{Identity: r.identity, State: r.place} })
-	to.Passes = listOf(p, moved, func(r record) *logpb.KeptPass { return r.pass })
-	to.Invitations = listOf(p, invited, func(r record) *logpb.Invitation { return r.invitation })
-	to.Removals = listOf(p, removed, func(r record) *logpb.Removal { return r.removal })
+	to.Guests = listOf(p, waiting, func(r *record) *logpb.Guest { return r.guest })
+	to.GuestExits = listOf(p, goneGuests, func(r *record) *logpb.Exit { return r.guestExit })
+	to.Returning = listOf(p, returning, func(r *record) *signalpb.Guest { return &signalpb.Guest{Identity: r.identity, State: r.place} })
+	to.Passes = listOf(p, moved, func(r *record) *logpb.KeptPass { return r.pass })
+	to.Invitations = listOf(p, invited, func(r *record) *logpb.Invitation { return r.invitation })
+	to.Removals = listOf(p, removed, func(r *record) *logpb.Removal { return r.removal })
 	to.Policy, to.StayExits, to.Departed, to.Arrivals = e.policy, e.exits, e.spent, e.arrivals
 	to.ClockSkewUs, to.IssuerAheadUs = e.clockSkewUs, e.issuerAheadUs
 }
@@ -105,9 +106,8 @@ func (e *Entrance) SaveTo(to *logpb.State) {
 // RemembersUntilUs is when, on the room's clock, the last repeat of a join or the last removed participant's token stops depending on the log.
 func (e *Entrance) RemembersUntilUs() int64 {
 	untilUs := e.arrivals.GetGuestsUntilUs()
-	for identity := range e.people.groups[removed] {
-		removal := e.Removal(identity)
-		untilUs = max(untilUs, removal.ExpiresUs, removal.UntilUs)
+	for r := range e.people.all(removed) {
+		untilUs = max(untilUs, r.removal.ExpiresUs, r.removal.UntilUs)
 	}
 	return untilUs
 }

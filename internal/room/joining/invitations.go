@@ -53,7 +53,7 @@ func (e *Entrance) Invite(question *clusterpb.Invite, now time.Duration) (*logpb
 		case refusal != nil:
 		case answers(last, next):
 			refusal = checkInvitation(last, passIDOf(next))
-		case last == nil && len(e.people.groups[invited])+len(made.Invitations) >= maxInvitations:
+		case last == nil && e.people.count(invited)+len(made.Invitations) >= maxInvitations:
 			refusal = refuse(signalpb.Error_CODE_LIMIT, "%d people have been moved to the room in the last %.0f minutes", maxInvitations, MoveLife.Minutes())
 		default:
 			next.Seat, refusal = e.reserveSeat(&taken, mover.Identity, mover.Grants)
@@ -101,7 +101,7 @@ func NotInvited() *signalpb.Error {
 }
 
 // KeepsInvitations reports whether anybody may yet come with a pass.
-func (e *Entrance) KeepsInvitations() bool { return len(e.people.groups[invited]) > 0 }
+func (e *Entrance) KeepsInvitations() bool { return e.people.count(invited) > 0 }
 
 // ApplyInvitations takes the entry of Invite.
 func (e *Entrance) ApplyInvitations(made *logpb.Invitations, nowUs int64) {

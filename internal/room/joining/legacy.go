@@ -16,7 +16,7 @@ func (e *Entrance) ApplyLegacyDeparture(m *logpb.Member, timedOut uint64) {
 	if m.Credentials.GetExpiresUs() == 0 && len(m.AdminKeys)+len(m.Rulings) == 0 && m.Override == nil {
 		return
 	}
-	if len(e.people.groups[recent]) == rememberedDepartures {
+	if e.people.count(recent) == rememberedDepartures {
 		e.people.change(e.people.oldest(recent).identity, func(r *record) { r.last = nil })
 	}
 	session := RecordOf(m)

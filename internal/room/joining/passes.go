@@ -132,7 +132,7 @@ func (e *Entrance) ApplyPass(secretHash []byte, pass *logpb.Pass, nowUs int64) {
 }
 
 // KeepsPasses reports whether any pass still waits for its holder.
-func (e *Entrance) KeepsPasses() bool { return len(e.people.groups[moved]) > 0 }
+func (e *Entrance) KeepsPasses() bool { return e.people.count(moved) > 0 }
 
 // RemovedSinceMove reports whether a departure was by a move, and its identity has been removed since.
 func (e *Entrance) RemovedSinceMove(left *signalpb.Leave) bool {

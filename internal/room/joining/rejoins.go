@@ -128,7 +128,7 @@ func (e *Entrance) ApplyNewEra(members []*logpb.Member) {
 
 // LapsePlaces returns the entry that frees the places which are still kept, or nil if there are none.
 func (e *Entrance) LapsePlaces() *logpb.Entry {
-	if len(e.people.groups[returning]) == 0 {
+	if e.people.count(returning) == 0 {
 		return nil
 	}
 	return &logpb.Entry{Detail: &logpb.Entry_PlacesLapsed{PlacesLapsed: true}}

@@ -22,7 +22,9 @@ type HeldToken interface {
 }
 
 // Removed returns the identities that a removal holds against, sorted.
-func (e *Entrance) Removed() []string { return e.people.identities(removed) }
+func (e *Entrance) Removed() []string {
+	return listOf(e.people, removed, func(r *record) string { return r.identity })
+}
 
 // ApplyRemoval keeps an identity's present tokens out, forgets the role that it had, and ends all that waited for it.
 func (e *Entrance) ApplyRemoval(identity string, held HeldToken, nowUs int64) {
@@ -76,7 +78,7 @@ func (e *Entrance) Removal(identity string) *logpb.Removal { return e.people.of(
 
 // CanRemove reports whether the room can remember a removal of an identity.
 func (e *Entrance) CanRemove(identity string) bool {
-	return len(e.people.groups[removed]) < MaxRemovals || e.Removal(identity) != nil
+	return e.people.count(removed) < MaxRemovals || e.Removal(identity) != nil
 }
 
 // RemovedSince reports whether an identity was removed at some time or later. Before version 3 that is not known.

@@ -34,9 +34,9 @@ func visible(pass *logpb.Pass) bool {
 // SeatsHeld counts those that are kept for others than one identity.
 func (e *Entrance) SeatsHeld(besides string) int {
 	if e.people.of(besides).holdsSeat() {
-		return len(e.people.groups[seated]) - 1
+		return e.people.count(seated) - 1
 	}
-	return len(e.people.groups[seated])
+	return e.people.count(seated)
 }
 
 // occupancy counts the seats that are taken or held, and with those the hidden participants too.

@@ -27,7 +27,7 @@ func (e *Entrance) WaitedLately(identity string) bool {
 
 // HasVisibleGuests reports whether any guest would be in the roster once she had joined.
 func (e *Entrance) HasVisibleGuests() bool {
-	return e.people.anyIn(waiting, func(r record) bool { return !r.guest.Grants.GetHidden() })
+	return e.people.anyIn(waiting, func(r *record) bool { return !r.guest.Grants.GetHidden() })
 }
 
 // Policy returns nil if none has been set.
@@ -35,7 +35,7 @@ func (e *Entrance) Policy() *signalpb.Policy { return e.policy }
 
 // Guests returns those who wait, and those who were admitted and have yet to join, oldest first.
 func (e *Entrance) Guests() []*signalpb.Guest {
-	return listOf(&e.people, waiting, func(r record) *signalpb.Guest { return r.guest.Guest })
+	return listOf(e.people, waiting, func(r *record) *signalpb.Guest { return r.guest.Guest })
 }
 
 func exempt(grants *signalpb.Grants) bool { return grants.GetModerate() || grants.GetHidden() }
@@ -93,7 +93,7 @@ func (e *Entrance) EnterWaitingRoom(secret []byte, admission *clusterpb.Admissio
 	switch {
 	case e.Guest(who.Identity) != nil:
 		return e.noteGuest(secret, admission, nil), nil
-	case len(e.people.groups[waiting]) >= MaxGuests:
+	case e.people.count(waiting) >= MaxGuests:
 		return nil, refuse(signalpb.Error_CODE_LIMIT, "the waiting room is at its limit of %d guests", MaxGuests)
 	}
 	entry := GuestEntry(&signalpb.Guest{Identity: who.Identity, Name: who.Name}, signalpb.Guest_STATE_WAITING)
