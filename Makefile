@@ -14,7 +14,7 @@ JOBS ?= $(shell echo $$(( ($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 7) / 8 )
 TEST_SEEDS ?= $(shell echo $$(( 50 * $(JOBS) )))
 
 # These packages start no goroutine and take the time as an argument, so their tests need neither the race detector nor an idle machine.
-PURE   := $(addprefix ./internal/,health placement room room/replica roomlog store/lead gateway/directory media/forward)
+PURE   := $(addprefix ./internal/,health placement room room/replica roomlog store/lead gateway/directory media/forward media/parity)
 SEEDED := ./internal/media ./internal/media/bwe
 
 # Every other test may watch the clock, and goes through this queue. RUN=regexp picks tests by "folder name".

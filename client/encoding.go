@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/feedback"
+	"github.com/lanternwork/lantern/internal/media/parity"
 	"github.com/lanternwork/lantern/internal/media/red"
 )
 
@@ -43,6 +44,7 @@ type encoding struct {
 	history []sent    // by index modulo its length
 	spoken  red.Frame // the last audio frame
 	sets    parameterSets
+	parity  parity.Encoder
 }
 
 // outbound is an RTP stream. Only burst.addRTP moves its index, and only bind
@@ -83,7 +85,7 @@ func (e *encoding) bind(t *transport) {
 	}
 	e.media = outbound{ssrc: t.newSSRC(), index: e.media.index}
 	e.repair = outbound{ssrc: t.newSSRC(), index: rand.Uint64N(1 << 15)}
-	e.packets, e.octets, e.reportAt, e.history = 0, 0, 0, nil
+	e.packets, e.octets, e.reportAt, e.history, e.parity = 0, 0, 0, nil, parity.Encoder{}
 }
 
 // send takes a sample that was written at some time, and may have been held since.
@@ -113,6 +115,7 @@ func (e *encoding) send(s Sample, written, now time.Duration) {
 		e.addH264Frame(b, s.Data, timestamp, now)
 	case e.track.video:
 		e.addFrame(b, s, timestamp, now)
+		e.addParity(b, isKeyframe(s.Data), timestamp, now)
 	default:
 		e.addSound(b, red.Frame{Timestamp: timestamp, Data: s.Data}, s.level(), now)
 	}
@@ -136,9 +139,9 @@ func (e *encoding) addSound(b *burst, frame red.Frame, level uint8, now time.Dur
 	extension := []byte{voice | level}
 	if red.Fits(e.spoken, frame) {
 		var space [maxPayload]byte
-		e.addMedia(b, redType, frame.Timestamp, extension, red.Append(space[:0], opusType, e.spoken, frame))
+		e.addMedia(b, redType, frame.Timestamp, extension, red.Append(space[:0], opusType, e.spoken, frame), now)
 	} else {
-		e.addMedia(b, opusType, frame.Timestamp, extension, frame.Data)
+		e.addMedia(b, opusType, frame.Timestamp, extension, frame.Data, now)
 	}
 	e.spoken.Keep(frame)
 	if n := len(b.datagrams); n > 0 {
@@ -204,7 +207,7 @@ func (e *encoding) addVideo(b *burst, timestamp uint32, last bool, descriptor, d
 	if last {
 		p.marker = markerBit
 	}
-	e.addMedia(b, media|p.marker, timestamp, nil, p.payload)
+	e.addMedia(b, media|p.marker, timestamp, nil, p.payload, now)
 	p.sequence = b.t.acknowledged.last
 }
 
@@ -235,9 +238,9 @@ func (e *encoding) remember(now time.Duration) *sent {
 	return &e.history[e.media.index%size]
 }
 
-func (e *encoding) addMedia(b *burst, payloadType uint8, timestamp uint32, level, payload []byte) {
+func (e *encoding) addMedia(b *burst, payloadType uint8, timestamp uint32, level, payload []byte, now time.Duration) {
 	e.packets, e.octets = e.packets+1, e.octets+uint32(len(payload))
-	b.addRTP(&e.media, append(e.header(b, &e.media, payloadType, timestamp, level), payload...))
+	b.addRTP(&e.media, e.protect(append(e.header(b, &e.media, payloadType, timestamp, level), payload...), now))
 }
 
 // retransmit answers a NACK, once in a round trip for each packet. Video goes over RTX (RFC 4588).

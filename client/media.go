@@ -34,7 +34,7 @@ type Packet struct {
 	Keyframe bool
 	// Retransmitted packets came over RTX, and are shown as the original.
 	Retransmitted bool
-	// Recovered audio was lost or late, and was taken from a packet after it.
+	// Recovered packets were lost or late, and were taken from redundancy or parity.
 	Recovered bool
 	// PictureID has 15 bits.
 	PictureID uint16

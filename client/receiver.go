@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/feedback"
+	"github.com/lanternwork/lantern/internal/media/parity"
 	"github.com/lanternwork/lantern/internal/media/red"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -58,7 +59,8 @@ type streams struct {
 	media, repair inbound
 	seen          window // of media, whichever way it came
 	losses        feedback.Losses
-	codec         signalpb.Codec // of the last packet that had a payload
+	decoder       *parity.Decoder // nil until a packet has come in RED
+	codec         signalpb.Codec  // of the last packet that had a payload
 }
 
 type inbound struct {
@@ -165,6 +167,9 @@ func (r *receiver) receive(d []byte, now time.Duration) (*slot, bool) {
 		}
 		r.packet.Payload = nil
 	}
+	if s.video && header.PayloadType == videoRedType && in == &s.media && len(r.packet.Payload) > 0 {
+		header = r.unwrapParity(s, plain, header, now)
+	}
 	var to *slot
 	r.recovered.Recovered = false
 	if s.video && r.unwrapVideo(s, header, now) || !s.video && r.unwrapAudio(s, header.PayloadType) {
@@ -216,14 +221,19 @@ func (r *receiver) arrived(header *rtp.Header, epoch uint64, now time.Duration) 
 
 // payloadOf cuts the header and the padding off a packet that pion has parsed.
 func payloadOf(packet []byte, header *rtp.Header) []byte {
-	start, end := 12+4*len(header.CSRC), len(packet)
-	if header.Extension {
-		start += 4 + 4*int(binary.BigEndian.Uint16(packet[start+2:]))
-	}
+	start, end := payloadStart(packet, header), len(packet)
 	if header.Padding {
 		end -= int(packet[end-1])
 	}
 	return packet[start:max(start, end)]
+}
+
+func payloadStart(packet []byte, header *rtp.Header) int {
+	start := 12 + 4*len(header.CSRC)
+	if header.Extension {
+		start += 4 + 4*int(binary.BigEndian.Uint16(packet[start+2:]))
+	}
+	return start
 }
 
 // unwrapAudio takes any redundancy off r.packet, into r.recovered if that frame

@@ -50,7 +50,7 @@ func (r *receiver) tick(now time.Duration) {
 }
 
 func (r *receiver) addNacks(b *burst, now time.Duration) {
-	roundTrip := min(r.t.ice.trips[0], r.t.ice.trips[1])
+	roundTrip := r.t.ice.leastTrip()
 	for _, s := range r.sources {
 		if s.streams == nil || s.losses.Missing() == 0 {
 			continue
@@ -173,6 +173,9 @@ func (t *transport) receiveReport(p feedback.Packet, now time.Duration) {
 	}
 	for block := range p.Blocks() {
 		if e := t.c.encodingOf(block.SSRC); e != nil {
+			if block.FractionLost > 0 {
+				t.lossyUntil = now + lossMemory
+			}
 			e.media.known = e.media.known || block.SSRC == e.media.ssrc
 			e.repair.known = e.repair.known || block.SSRC == e.repair.ssrc
 		}

@@ -23,6 +23,8 @@ const (
 	vp9RTXType  = 99
 	h264Type    = 102
 	h264RTXType = 103
+	// Video goes in RED where parity covers it.
+	videoRedType, parityType = 116, 118
 
 	audioLevelExtension  = 1
 	sequenceExtension    = 3
@@ -70,6 +72,8 @@ type transport struct {
 	receiver     receiver
 	nextSSRC     uint32
 	acknowledged acknowledged
+	// lossyUntil follows the last report of a loss on the way to the worker.
+	lossyUntil time.Duration
 }
 
 // newTransport returns one that has no socket yet. If that is closed, the client has ended.
@@ -86,6 +90,7 @@ func (c *Client) newTransport(overTCP bool) *transport {
 	t.description = &signalpb.Transport{
 		Fingerprint: fingerprint, Relayed: overTCP, VideoSlots: uint32(c.cfg.VideoSlots), AudioSlots: uint32(c.cfg.AudioSlots), View: c.cfg.View,
 		OpusPayloadType: opusType, RedPayloadType: redType, Vp8PayloadType: vp8Type, Vp8RtxPayloadType: vp8RTXType,
+		VideoRedPayloadType: videoRedType, ParityPayloadType: parityType,
 		MidExtension: midExtension, RidExtension: ridExtension, RepairedRidExtension: repairedRIDExtension,
 		AudioLevelExtension: audioLevelExtension, TransportSequenceExtension: sequenceExtension, ResumesMedia: true,
 		Encryption: c.encryption.kind(), FollowsMoves: true, RoutesInMedia: true, ReportsFreezes: !c.cfg.SkipRoster,

@@ -64,6 +64,7 @@ These are the decisions that the rest builds on, in the order in which to read t
 - [What a takeover waits for](takeover.md)
 - [Keyframes, and the publisher's throttle](keyframes.md)
 - [Standbys](standbys.md), [choosing them](choosing-standbys.md), [detours](detours.md), [routes in the media](routes-in-the-media.md), and [what is left to do after the claim](after-the-claim.md)
+- [Parity for distant people, and for the first keyframe after a crash](parity.md)
 - [Fetching what went to a failed worker](fetching.md)
 - [Five ways to resume video on lossy links, and where each millisecond of a crash goes](viewers-in-doubt.md)
 - [Where a crash's time goes at full size, what each change gained, and what standbys cost](crash-milliseconds.md)

@@ -102,6 +102,13 @@ func (r *receiver) receive(d *direction, at moment, p packet, index uint64, payl
 	if len(payload) == 0 {
 		return
 	}
+	if red := r.s.transport.GetVideoRedPayloadType(); red != 0 && p.payloadType == red {
+		p.payloadType, payload = uint32(payload[0]), payload[1:]
+		if p.payloadType == r.s.transport.GetParityPayloadType() {
+			r.tally["parity packets"]++
+			return
+		}
+	}
 	repair := p.payloadType == r.s.transport.GetVp8RtxPayloadType() && len(payload) > 2
 	if repair {
 		r.tally["retransmissions"]++

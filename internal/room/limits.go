@@ -93,7 +93,8 @@ func checkTransport(t *signalpb.Transport) error {
 	// RFC 5761 section 4: payload types from 64 to 95 would read as RTCP.
 	if !distinct(func(n uint32) bool { return n < 64 || n > 95 && n < 128 },
 		t.OpusPayloadType, t.RedPayloadType, t.Vp8PayloadType, t.Vp8RtxPayloadType, t.H264PayloadType, t.H264RtxPayloadType,
-		t.Vp9PayloadType, t.Vp9RtxPayloadType, t.Av1PayloadType, t.Av1RtxPayloadType) {
+		t.Vp9PayloadType, t.Vp9RtxPayloadType, t.Av1PayloadType, t.Av1RtxPayloadType,
+		t.ParityPayloadType, t.VideoRedPayloadType, t.VideoRedRtxPayloadType) {
 		return errors.New("payload types must differ, and lie in 1 to 63 or 96 to 127")
 	}
 	if !distinct(func(n uint32) bool { return n <= 255 },

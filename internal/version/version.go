@@ -69,6 +69,8 @@ const (
 	NewCodecs = 6
 	// CommandSkew has an admin command's entry say how far the shard's clock is from wall time, as a join's does.
 	CommandSkew = 6
+	// Parity lets publishers send video in RED, with parity.
+	Parity = 6
 	// IssuerLead tells an app's clock that is ahead from a shard's that is behind.
 	IssuerLead = 6
 )

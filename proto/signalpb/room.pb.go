@@ -1998,6 +1998,11 @@ type Transport struct {
 	Av1RtxPayloadType  uint32 `protobuf:"varint,27,opt,name=av1_rtx_payload_type,json=av1RtxPayloadType,proto3" json:"av1_rtx_payload_type,omitempty"`
 	// Redundant Opus (RFC 2198). A client that names it may send it, and must take it.
 	RedPayloadType uint32 `protobuf:"varint,13,opt,name=red_payload_type,json=redPayloadType,proto3" json:"red_payload_type,omitempty"`
+	// Parity for video (RFC 5109), the RED that carries it and the packets that it covers, and that RED's RTX.
+	// A client that names the first two must take them. It may send them if its Route says so.
+	ParityPayloadType      uint32 `protobuf:"varint,60,opt,name=parity_payload_type,json=parityPayloadType,proto3" json:"parity_payload_type,omitempty"`
+	VideoRedPayloadType    uint32 `protobuf:"varint,61,opt,name=video_red_payload_type,json=videoRedPayloadType,proto3" json:"video_red_payload_type,omitempty"`
+	VideoRedRtxPayloadType uint32 `protobuf:"varint,62,opt,name=video_red_rtx_payload_type,json=videoRedRtxPayloadType,proto3" json:"video_red_rtx_payload_type,omitempty"`
 	// Header extension ids, 1 to 255. If one that the worker sends is above 14, it
 	// uses the two-byte form of RFC 8285.
 	MidExtension               uint32 `protobuf:"varint,8,opt,name=mid_extension,json=midExtension,proto3" json:"mid_extension,omitempty"`
@@ -2166,6 +2171,27 @@ func (x *Transport) GetAv1RtxPayloadType() uint32 {
 func (x *Transport) GetRedPayloadType() uint32 {
 	if x != nil {
 		return x.RedPayloadType
+	}
+	return 0
+}
+
+func (x *Transport) GetParityPayloadType() uint32 {
+	if x != nil {
+		return x.ParityPayloadType
+	}
+	return 0
+}
+
+func (x *Transport) GetVideoRedPayloadType() uint32 {
+	if x != nil {
+		return x.VideoRedPayloadType
+	}
+	return 0
+}
+
+func (x *Transport) GetVideoRedRtxPayloadType() uint32 {
+	if x != nil {
+		return x.VideoRedRtxPayloadType
 	}
 	return 0
 }
@@ -4404,7 +4430,7 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x06height\x18\x03 \x01(\rR\x06height\x12\x18\n" +
 	"\abitrate\x18\x04 \x01(\rR\abitrate\x12\x12\n" +
 	"\x04ssrc\x18\x05 \x01(\rR\x04ssrc\x12\x19\n" +
-	"\brtx_ssrc\x18\x06 \x01(\rR\artxSsrc\"\xc6\v\n" +
+	"\brtx_ssrc\x18\x06 \x01(\rR\artxSsrc\"\xe7\f\n" +
 	"\tTransport\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x1f\n" +
 	"\vvideo_slots\x18\x02 \x01(\rR\n" +
@@ -4420,7 +4446,10 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x14vp9_rtx_payload_type\x18\x19 \x01(\rR\x11vp9RtxPayloadType\x12(\n" +
 	"\x10av1_payload_type\x18\x1a \x01(\rR\x0eav1PayloadType\x12/\n" +
 	"\x14av1_rtx_payload_type\x18\x1b \x01(\rR\x11av1RtxPayloadType\x12(\n" +
-	"\x10red_payload_type\x18\r \x01(\rR\x0eredPayloadType\x12#\n" +
+	"\x10red_payload_type\x18\r \x01(\rR\x0eredPayloadType\x12.\n" +
+	"\x13parity_payload_type\x18< \x01(\rR\x11parityPayloadType\x123\n" +
+	"\x16video_red_payload_type\x18= \x01(\rR\x13videoRedPayloadType\x12:\n" +
+	"\x1avideo_red_rtx_payload_type\x18> \x01(\rR\x16videoRedRtxPayloadType\x12#\n" +
 	"\rmid_extension\x18\b \x01(\rR\fmidExtension\x12#\n" +
 	"\rrid_extension\x18\t \x01(\rR\fridExtension\x124\n" +
 	"\x16repaired_rid_extension\x18\n" +

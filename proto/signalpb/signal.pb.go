@@ -1312,7 +1312,9 @@ type Route struct {
 	// moves a controlled client that has checked one of them, with no signalling.
 	StandbyAddresses []string `protobuf:"bytes,13,rep,name=standby_addresses,json=standbyAddresses,proto3" json:"standby_addresses,omitempty"`
 	// Changes whenever a standby is named, even at the same addresses. 0 if there is none.
-	Standby       uint64 `protobuf:"fixed64,14,opt,name=standby,proto3" json:"standby,omitempty"`
+	Standby uint64 `protobuf:"fixed64,14,opt,name=standby,proto3" json:"standby,omitempty"`
+	// This owner and all later ones take video in RED, and parity.
+	TakesParity   bool `protobuf:"varint,60,opt,name=takes_parity,json=takesParity,proto3" json:"takes_parity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1471,6 +1473,13 @@ func (x *Route) GetStandby() uint64 {
 		return x.Standby
 	}
 	return 0
+}
+
+func (x *Route) GetTakesParity() bool {
+	if x != nil {
+		return x.TakesParity
+	}
+	return false
 }
 
 type IceServer struct {
@@ -2967,7 +2976,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"encryption\x12\x14\n" +
 	"\x05store\x18\x0f \x01(\x06R\x05store\x12=\n" +
 	"\vhidden_self\x18\xe6\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\n" +
-	"hiddenSelf\"\xf7\x04\n" +
+	"hiddenSelf\"\x9a\x05\n" +
 	"\x05Route\x12\x1c\n" +
 	"\ttransport\x18\x01 \x01(\x04R\ttransport\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1b\n" +
@@ -2992,7 +3001,8 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"unheard_ms\x18* \x01(\rR\tunheardMs\x12\x1c\n" +
 	"\tnominates\x18\f \x01(\bR\tnominates\x12+\n" +
 	"\x11standby_addresses\x18\r \x03(\tR\x10standbyAddresses\x12\x18\n" +
-	"\astandby\x18\x0e \x01(\x06R\astandby\"[\n" +
+	"\astandby\x18\x0e \x01(\x06R\astandby\x12!\n" +
+	"\ftakes_parity\x18< \x01(\bR\vtakesParity\"[\n" +
 	"\tIceServer\x12\x12\n" +
 	"\x04urls\x18\x01 \x03(\tR\x04urls\x12\x1a\n" +
 	"\busername\x18\x02 \x01(\tR\busername\x12\x1e\n" +

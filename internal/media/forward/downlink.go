@@ -37,6 +37,10 @@ type downlink struct {
 	// full says that it left no room to send audio twice. Redundancy takes only
 	// what is spare, so that it never costs a tile its layer.
 	full bool
+	// cramped says that it left none for parity.
+	cramped bool
+	// distance is the least recent round trip, or 0.
+	distance time.Duration
 	// starts limits what is replayed from caches.
 	starts budget
 
@@ -156,6 +160,7 @@ func (d *downlink) allocate(now time.Duration) {
 		qualities = qualities[len(tile.Steps):]
 	}
 	d.full = d.Estimate() > 0 && spare < d.audioRate
+	d.cramped = d.Estimate() > 0 && spare < d.Estimate()/4
 	clear(all.slots)
 }
 

@@ -243,7 +243,7 @@ func (m *Member) importState(state *clusterpb.MemberState, now time.Duration) {
 	}
 	m.out.sequence, m.roundTrip = state.TransportSequence, time.Duration(state.RoundTrip)
 	m.downlink.importState(state.Downlink, now)
-	m.downlink.lossiness.until = time.Duration(state.LossyUntil)
+	m.downlink.lossiness.until, m.downlink.distance = time.Duration(state.LossyUntil), m.roundTrip
 	if since := time.Duration(state.ReceivesSince); since != 0 {
 		m.receivesSince = min(m.receivesSince, since)
 	}

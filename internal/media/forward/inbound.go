@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/media/parity"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -45,6 +46,8 @@ type inbound struct {
 	parameterSets []byte
 	opening       opening
 	fetch         fetch
+	// decoder is nil until a packet has come in RED.
+	decoder *parity.Decoder
 }
 
 type sighting struct {

@@ -104,9 +104,11 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 	if _, err := header.Unmarshal(datagram); err != nil {
 		return false
 	}
+	whole := payload
 	if header.Padding && len(payload) > 0 {
 		payload = payload[:max(0, len(payload)-int(payload[len(payload)-1]))]
 	}
+	payload, wrapped := unwrapVideo(m.transport, header, whole, payload)
 	if u.replayed(in, header, at, payload, now) {
 		return false
 	}
@@ -174,6 +176,8 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 	}
 	if t := m.transport; l.track.audio() && t.RedPayloadType != 0 && uint32(header.PayloadType) == t.RedPayloadType {
 		l.unwrap(in, p, uint8(t.OpusPayloadType), now)
+	} else if wrapped.whole != nil && !l.track.audio() {
+		l.arrivedWrapped(in, p, datagram, wrapped, now)
 	} else {
 		l.arrived(in, p, now)
 	}
@@ -268,7 +272,13 @@ func (l *layer) retransmitted(p *Packet, now time.Duration) {
 		return
 	}
 	sequence := binary.BigEndian.Uint16(p.Payload)
-	p.Index, p.Payload, p.resent = index.Extend(l.next, sequence), p.Payload[2:], true
+	p.Payload = p.Payload[2:]
+	l.repaired(sequence, p, now)
+}
+
+// repaired takes a packet that was sent again, or that parity has brought back.
+func (l *layer) repaired(sequence uint16, p *Packet, now time.Duration) {
+	p.Index, p.resent = index.Extend(l.next, sequence), true
 	switch t := l.track; {
 	case l.in != nil && l.in.fetching(now) && (l.continued || !l.in.fetch.continued):
 		l.takeFetched(sequence, p, now)

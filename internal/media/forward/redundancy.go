@@ -124,11 +124,13 @@ func (s *slot) carry(g *segment, p *Packet, now time.Duration) {
 	}
 }
 
-// insert sends a packet that is none of the open segment's, under an index of its own.
-func (s *slot) insert(packet []byte, now time.Duration) {
-	if s.transmit(s.indexes.Media(), s.segments[len(s.segments)-1].outEnd(), packet, now) {
+// insert sends a packet that is none of the open segment's, under an index of its own, and reports whether it could.
+func (s *slot) insert(packet []byte, now time.Duration) bool {
+	sent := s.transmit(s.indexes.Media(), s.segments[len(s.segments)-1].outEnd(), packet, now)
+	if sent {
 		s.split().out++
 	}
+	return sent
 }
 
 func (g *segment) appendRedundant(m *Member, opus uint8, p *Packet) []byte {

@@ -2,6 +2,7 @@ package forward
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media"
@@ -23,6 +24,8 @@ const (
 	// So a resumed slot keeps clear of the frame that the failed worker left unfinished.
 	packetBuffer, clearance = 2048, 1024
 
+	// Parity shifts a slot's sequence numbers all the time. The clearance allows for sequenceSlack of that, unlogged.
+	sequenceSlack = 64
 	// A talker's mapping is logged once it has lasted this long for each member, since each has its own.
 	mappingPatience = 20 * time.Millisecond
 	// A logged offset that would stamp sound this much before its capture is from an earlier turn.
@@ -85,7 +88,11 @@ func (s *slot) mappingNow(now time.Duration) mapping {
 
 // mappingIsStale reports that the log should hear of the slot's mapping.
 func (s *slot) mappingIsStale(now time.Duration) bool {
-	if s.mappingNow(now) == s.mapping {
+	current := s.mappingNow(now)
+	if drift := int16(current.sequence - s.mapping.sequence); max(drift, -drift) < sequenceSlack {
+		current.sequence = s.mapping.sequence
+	}
+	if current == s.mapping {
 		return false
 	}
 	g := s.playing()
@@ -124,6 +131,9 @@ func (m *Member) forgetMappings() {
 
 // expectResume readies the slots after a crash, if the member could receive all that may be fetched.
 func (m *Member) expectResume(logged []*logpb.Slot, now time.Duration) {
+	if slices.ContainsFunc(m.slots.tiles, func(s *slot) bool { return s.mapping.lossy }) {
+		m.downlink.lossiness.until = now + lossMemory
+	}
 	if m.receivesSince == 0 || m.receivesSince > m.room.started-eagerSpan { //mutant:resume-only-if-entitled
 		return
 	}

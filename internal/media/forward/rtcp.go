@@ -109,6 +109,7 @@ func (s *slot) acknowledge(ssrc uint32, highest uint16) {
 
 func (m *Member) noteRoundTrip(sample, now time.Duration) {
 	q := &m.quality
+	m.downlink.noteDistance(sample)
 	if now-q.RoundTripAt > RoundTripLife {
 		q.RoundTrip = sample
 	}

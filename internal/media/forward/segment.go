@@ -3,8 +3,8 @@ package forward
 import "github.com/lanternwork/lantern/internal/media/codec"
 
 const (
-	// maxSegments is enough for a second in which every other frame is dropped.
-	maxSegments = 24
+	// maxSegments is enough for a second in which every other frame is dropped, or in which parity comes and goes.
+	maxSegments = 48
 	// squeeze is how much faster than real time a slot replays frames whose own
 	// timestamps it has already passed.
 	squeeze = 32

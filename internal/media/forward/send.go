@@ -56,8 +56,13 @@ func (s *slot) send(g *segment, p *Packet, now time.Duration) bool {
 	} else {
 		packet = g.appendPacket(m, payloadType, p, nil)
 	}
+	at := g.out + p.Index - g.in
+	if s.rate == videoRate {
+		packet = s.protect(g.layer, p, packet, at, now)
+	}
 	if !s.transmit(s.indexes.Media(), //mutant:media-stream
-		g.out+p.Index-g.in, packet, now) {
+		at, packet, now) {
+		s.protection = nil // It may cover this packet.
 		return false
 	}
 	s.packets++
@@ -80,6 +85,9 @@ func (s *slot) resend(sequence uint16, now time.Duration) bool {
 	m, out := s.member, index.Extend(s.nextIndex(), sequence) //mutant:nacked-index
 	g := s.segmentAt(out)
 	if g == nil {
+		if s.excuseParity(out, now) {
+			return false
+		}
 		s.lacks(out)
 		s.startOver(out)
 		s.refreshIfLeftBehind(out, now)

@@ -66,6 +66,8 @@ type slot struct {
 
 	// sealed is nil until the slot has shown a codec for which its viewer has no RTX.
 	sealed *sealedPackets
+	// protection is nil until the slot has sent a packet that parity covers.
+	protection *protection
 
 	refresh
 	rotating
@@ -102,7 +104,7 @@ func (s *slot) watching() bool { return s.track != nil && s.rate == videoRate }
 // stop forgets what was being sent. Video starts again on a keyframe.
 func (s *slot) stop() {
 	clear(s.segments)
-	s.segments, s.open, s.pending = s.segments[:0], false, false
+	s.segments, s.open, s.pending, s.protection = s.segments[:0], false, false, nil
 }
 
 // playing returns the open segment, or nil.
@@ -193,6 +195,7 @@ func (s *slot) catchUp(l, want *layer, before, now time.Duration) {
 			*left--
 			s.advance(p, now)
 			s.doubleEdges(l, p, now)
+			s.sendParity(p, now)
 			if p.Marker && before == forever && l.yields(p) {
 				return
 			}
@@ -309,7 +312,7 @@ func (s *slot) advance(p *Packet, now time.Duration) {
 		g = s.split()
 		g.temporal = temporal
 	}
-	if p.info.Temporal > g.temporal || len(p.Payload) == 0 && g.layer.format.DropsPadding {
+	if p.info.Temporal > g.temporal || p.parity || len(p.Payload) == 0 && g.layer.format.DropsPadding {
 		if p.info.Numbered() && p.Timestamp != s.skippedStamp {
 			s.skippedStamp, s.thinned = p.Timestamp, true
 			if !g.layer.format.RefersByNumber {

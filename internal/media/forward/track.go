@@ -49,6 +49,8 @@ type Packet struct {
 	// resent says that it came over RTX, and played that an earlier owner may have shown its instant, so that no slot starts at it.
 	fetched, resent, played bool
 	origin                  origin
+	// parity says that its index went to the publisher's parity, so that it takes none of a viewer's.
+	parity bool
 	// parameterSets is a payload that must go ahead of this H.264 keyframe, for a viewer that starts here.
 	parameterSets *[]byte
 }

@@ -396,6 +396,9 @@ func (s *Stream) Jumped() bool {
 	return s.inUse() && s.next >= s.known+uint64(s.slot.sender.settings.Guard)
 }
 
+// Ample reports that the stream has over half a block left, as it has while the log keeps up.
+func (s *Stream) Ample() bool { return s.next+s.blockSize()/2 < s.limit() }
+
 // Spent reports that the stream has no new index left.
 func (s *Stream) Spent() bool { return s.next >= s.limit() }
 

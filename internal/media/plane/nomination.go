@@ -59,7 +59,7 @@ func (p *peer) adopt() {
 	p.obeyAgent()
 	if p.path.Remote.IsValid() && part.now()-part.takeover.Claimed < StallTimeout { //mutant:late-takeover
 		p.expected = part.clock
-		p.member.GuessRoundTrip(p.agent.RoundTrip())
+		p.member.MeasureRoundTrip(p.agent.RoundTrip())
 		p.member.Hear(part.now())
 	}
 }

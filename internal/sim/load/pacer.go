@@ -52,7 +52,7 @@ func (p *pacer) end() { p.writing = nil }
 
 // take sends a datagram or queues it, and reports whether it did. Only video waits.
 func (p *pacer) take(datagram []byte, to netip.AddrPort, now time.Duration) bool {
-	const vp8, rtx = 96, 97
+	const vp8, rtx, red = 96, 97, 116
 	if datagram[0]>>6 != 2 {
 		return false
 	}
@@ -63,7 +63,7 @@ func (p *pacer) take(datagram []byte, to netip.AddrPort, now time.Duration) bool
 	if payloadType == rtx && p.rate > 0 {
 		s = &p.streams[repairStream]
 	}
-	if s == nil || payloadType != vp8 && payloadType != rtx {
+	if s == nil || payloadType != vp8 && payloadType != rtx && payloadType != red {
 		return false
 	}
 	if endsFrame(datagram) {

@@ -354,6 +354,7 @@ export class Media {
       stateChanged: () => this.#watch(peer),
       wayChanged: () => this.#tellReach(),
       served: () => this.listener.served(),
+      roundTripMs: () => this.session.roundTripMs,
       warn: (error) => this.listener.error(error),
       valve: (...args) => this.listener.valve(...args),
       adding: (first) => this.listener.adding(peer, first),

@@ -18,6 +18,8 @@ import type { Codec } from "./types.js";
 
 // Firefox cannot connect with some 128 sections. Stopped ones are used again.
 const mostIdleSections = 24;
+// From this far away a retransmission freezes the picture. A browser spends a part of its bitrate on parity at any loss.
+const distantMs = 150;
 
 /** What the worker is told of a connection before it exists. */
 export interface Blueprint {
@@ -31,6 +33,7 @@ export interface PeerListener {
   wayChanged(): void;
   /** Tells whether an owner serves the connection to the gateway. */
   served(): boolean;
+  roundTripMs(): number;
   warn(error: LanternError): void;
   valve(sender: RTCRtpSender, needsKeyframe: KeyframeRequest): Valve;
   /** Slots have been added, from this one on. They are about to be negotiated. */
@@ -65,7 +68,10 @@ export async function draft(slots: SlotCounts): Promise<Blueprint> {
   }
 }
 
-function matches({ mimeType, sdpFmtpLine = "" }: RTCRtpCodec, codec: Codec | "red" | "rtx"): boolean {
+function matches(
+  { mimeType, sdpFmtpLine = "" }: RTCRtpCodec,
+  codec: Codec | "red" | "rtx" | "ulpfec",
+): boolean {
   return mimeType.toLowerCase().endsWith(`/${codec}`) && (codec !== "h264" || isCommonH264(sdpFmtpLine));
 }
 
@@ -74,12 +80,18 @@ export function supports(side: typeof RTCRtpSender | typeof RTCRtpReceiver, code
   return known.some((each) => matches(each, codec));
 }
 
-function add(connection: RTCPeerConnection, codecs: Codec[], init: RTCRtpTransceiverInit): RTCRtpTransceiver {
+function add(
+  connection: RTCPeerConnection,
+  codecs: Codec[],
+  init: RTCRtpTransceiverInit,
+  parity = init.direction === "recvonly",
+): RTCRtpTransceiver {
   const kind = codecs.includes("opus") ? "audio" : "video";
   const transceiver = connection.addTransceiver(kind, init);
   const known = RTCRtpReceiver.getCapabilities(kind)?.codecs ?? [];
+  const repairs = parity ? (["red", "ulpfec"] as const) : [];
   // A browser sends redundant audio only if that comes before Opus.
-  const wanted = kind === "audio" ? (["red", ...codecs] as const) : ([...codecs, "rtx"] as const);
+  const wanted = kind === "audio" ? (["red", ...codecs] as const) : ([...codecs, "rtx", ...repairs] as const);
   transceiver.setCodecPreferences(wanted.flatMap((codec) => known.filter((each) => matches(each, codec))));
   return transceiver;
 }
@@ -183,7 +195,11 @@ export class Peer {
     layers: readonly Encoding[],
     stereo: boolean,
     needsKeyframe: KeyframeRequest,
+    camera: boolean,
   ): Promise<void> {
+    const { videoRedRtxPayloadType: repairable } = this.#transport;
+    const parity =
+      camera && repairable > 0 && this.route.takesParity && this.listener.roundTripMs() >= distantMs;
     if (stereo) this.#stereo.add(mid);
     const sendEncodings = layers.map(({ rid, scale, bitrate }) => ({
       maxBitrate: bitrate,
@@ -196,7 +212,7 @@ export class Peer {
     this.mids = mid + 1;
     return this.#enqueue(async () => {
       await this.#skipMids(unused);
-      const transceiver = add(this.connection, [codec], { direction: "sendonly", sendEncodings });
+      const transceiver = add(this.connection, [codec], { direction: "sendonly", sendEncodings }, parity);
       // Taking a track away waits for negotiations, and Firefox disables one late, on another thread.
       const valve = this.listener.valve(transceiver.sender, needsKeyframe);
       await this.steering.exchange();

@@ -159,7 +159,14 @@ export class Outlet implements Publication {
     this.#link = { peer, mid: this.mid };
     const stereo = this.source === "screen_audio";
     peer
-      .addSender(this.mid, this.codec, this.#layers, stereo, (layers) => this.forceKeyframe(layers))
+      .addSender(
+        this.mid,
+        this.codec,
+        this.#layers,
+        stereo,
+        (layers) => this.forceKeyframe(layers),
+        this.source === "camera",
+      )
       .then(() => {
         this.#tune();
       });

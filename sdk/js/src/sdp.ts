@@ -45,6 +45,7 @@ export function readTransport(offer: string, { videoSlots, audioSlots }: SlotCou
   const rtx = (type: number) => find("rtx", (fmtp) => fmtp.split(";").includes(`apt=${type}`));
   const vp8 = find("vp8");
   const h264 = find("h264", isCommonH264);
+  const videoRed = all.find(({ encoding }) => /^red\/90000/i.test(encoding))?.type ?? 0;
   const digest = /^a=fingerprint:sha-256 (\S+)/im.exec(offer)?.[1] ?? "";
   return create(TransportSchema, {
     fingerprint: Uint8Array.from(digest.split(":"), (byte) => Number.parseInt(byte, 16)),
@@ -57,6 +58,9 @@ export function readTransport(offer: string, { videoSlots, audioSlots }: SlotCou
     vp8RtxPayloadType: rtx(vp8),
     h264PayloadType: h264,
     h264RtxPayloadType: rtx(h264),
+    parityPayloadType: find("ulpfec"),
+    videoRedPayloadType: videoRed,
+    videoRedRtxPayloadType: rtx(videoRed),
     resumesMedia: true,
     reportsFreezes: true,
     routesInMedia: true,
@@ -150,6 +154,9 @@ function answerSection(
     transport.vp8RtxPayloadType,
     transport.h264PayloadType,
     transport.h264RtxPayloadType,
+    transport.parityPayloadType,
+    transport.videoRedPayloadType,
+    transport.videoRedRtxPayloadType,
   ];
   const kept = formats(section).filter(({ type }) => type !== 0 && known.includes(type));
   const ssrc = route.ssrcs[index];
@@ -190,7 +197,7 @@ function answerSection(
 }
 
 function feedback(codec: string | undefined): string[] {
-  if (codec === "rtx" || codec === "red") return [];
+  if (codec === "rtx" || codec === "red" || codec === "ulpfec") return [];
   return codec === "opus" ? ["transport-cc"] : ["transport-cc", "nack", "nack pli", "ccm fir"];
 }
 

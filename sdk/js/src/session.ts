@@ -203,6 +203,10 @@ export class Session {
     if (this.#requests.open && !this.#gateways.socket?.backlogged) this.send(message);
   }
 
+  get roundTripMs(): number {
+    return this.#gateways.socket?.roundTripMs ?? 0;
+  }
+
   /** The least that a round trip to the gateway has taken since a time. It is infinite until a ping has shown that. */
   lagSince(at: number): number {
     const { socket } = this.#gateways;

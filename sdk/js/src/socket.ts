@@ -69,6 +69,11 @@ export class Socket {
   /** The last pong, or else the dial, was late. */
   #slow = false;
 
+  /** The last ping's, or else a guess from the dial. */
+  get roundTripMs(): number {
+    return this.#lastTrip || this.#roundTrip;
+  }
+
   constructor(
     url: string,
     private readonly listener: SocketListener,
