@@ -230,6 +230,25 @@ func TestAViewerWithNoGatewayGetsVideoAfterACrashInAnOutage(t *testing.T) {
 	}
 }
 
+func TestALateConfirmationShowsNoFrameTwice(t *testing.T) {
+	s := newStudio(t)
+	camera, viewer := s.join(0).publish(vp8Camera), s.join(0)
+	viewer.watch(0, camera)
+	camera.film(100)
+	viewer.mute = true
+	s.crash(200 * ms)
+	s.room.DoubtBases()
+	camera.film(510)
+	ssrcs, _ := viewer.member.SSRCs()
+	before := len(viewer.from(camera))
+	viewer.member.Confirm(ssrcs)
+	s.wait(10 * ms)
+	camera.film(5)
+	if got := viewer.from(camera)[before:]; len(got) != 5 || got[0].SSRC != ssrcs[3] {
+		t.Errorf("%d frames came for the 5 since she confirmed", len(got))
+	}
+}
+
 func changeRateInAnOutage(t *testing.T, viewers ...func(*signalpb.Transport)) {
 	const baseAt = 4
 	s := newStudio(t)

@@ -102,6 +102,7 @@ func (m *Member) Confirm(ssrcs []uint32) {
 		}
 		if ssrc != s.indexes.SSRC() {
 			s.stop()
+			s.movedLate = s.doubted
 			s.indexes.Rotate()
 			s.packets, s.octets, s.pictures.unlogged = 0, 0, true
 			m.room.counts.Rotations++

@@ -30,6 +30,8 @@ type refresh struct {
 	keyAt, keyCaptured time.Duration
 
 	refreshed, spacing time.Duration
+	// movedLate says that the slot has just left an SSRC on which it went on after a crash. It plays no instant of that twice.
+	movedLate bool
 }
 
 // responder acts on a member's RTCP, within limits on what that may cost.

@@ -151,7 +151,7 @@ func (s *slot) pump(now time.Duration) {
 			s.openStream(now)
 			s.begin(l, key, now)
 			s.keyLayer, s.keyIndex, s.keyAt, s.stuck, s.abandoned = l, key.Index, now, false, false
-			s.keyCaptured = key.Captured
+			s.keyCaptured, s.movedLate = key.Captured, false
 			if key.parameterSets != nil {
 				s.sendParameterSets(key, now)
 			}
