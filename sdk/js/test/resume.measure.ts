@@ -17,13 +17,15 @@ test.each([
   { name: "resuming after a pause", fault: "pause", bufferMs: 0, loss: 0 },
   { name: "resuming with a deep buffer", fault: "pause", bufferMs: 250, loss: 0 },
   { name: "resuming with 2% lost", fault: "pause", bufferMs: 0, loss: 0.02 },
-] as const)("$name", { repeats }, async ({ name, fault, bufferMs, loss }) => {
+  { name: "resuming 220 ms away with 2% lost", fault: "pause", bufferMs: 0, loss: 0.02, delayMs: 220 },
+] as const)("$name", { repeats }, async (row) => {
+  const { name, fault, bufferMs, loss, delayMs } = { delayMs: 80, ...row };
   const uplinks: Uplink[] = [];
   const call = await Promise.all(
     (["chromium", "firefox"] as const).map(async (engine) => {
       const uplink = new Uplink();
       const link = Object.assign(new Link(), {
-        delayMs: 80,
+        delayMs,
         loss,
         uplinkLoss: loss,
         onSent: uplink.note.bind(uplink),
@@ -34,6 +36,7 @@ test.each([
       return Participant.join(rig, engine, name, engine, { link, url, bufferMs });
     }),
   );
+  if (delayMs > 80) await sleep(6000); // The link does not delay a dial, so only a ping shows the distance.
   await Promise.all(call.map((each) => each.publish({ width: 640, fps: 30, busy: true })));
   await sleep(8000);
   const rows = call.map((viewer) => ({ gaps: new Gaps(viewer), concealed: [] as number[] }));
