@@ -104,7 +104,9 @@ func TestParityIsDueAfterTenPacketsOrFourFrames(t *testing.T) {
 func TestAPacketOfAnEarlierLapIsNoPartOfAGroup(t *testing.T) {
 	var e parity.Encoder
 	var d parity.Decoder
-	packet := func(b byte) []byte { return marshal(t, &rtp.Packet{Header: rtp.Header{Version: 2}, Payload: []byte{b}}) }
+	packet := func(b byte) []byte {
+		return marshal(t, &rtp.Packet{Header: rtp.Header{Version: 2}, Payload: []byte{b}})
+	}
 	keep(t, &d, 10, packet(1))
 	e.Add(1<<16+10, packet(2), 0, 0)
 	e.Add(1<<16+11, packet(3), 0, 0)

@@ -57,6 +57,15 @@ test("reads the browser's numbering, and 0 for what it lacks", () => {
   });
 });
 
+test("takes RED for video only together with parity", () => {
+  const withParity = offer.replace("a=rtpmap:122", "a=rtpmap:123 ulpfec/90000\r\n$&");
+  expect(transport).toMatchObject({ videoRedPayloadType: 0, parityPayloadType: 0 });
+  expect(readTransport(withParity, slots)).toMatchObject({
+    videoRedPayloadType: 122,
+    parityPayloadType: 123,
+  });
+});
+
 test("answers with redundant audio first if the browser offers it so", () => {
   const withRed = offer.replace("a=rtpmap:109", "a=rtpmap:63 red/48000/2\r\na=fmtp:63 109/109\r\n$&");
   const answer = writeAnswer(

@@ -45,7 +45,9 @@ export function readTransport(offer: string, { videoSlots, audioSlots }: SlotCou
   const rtx = (type: number) => find("rtx", (fmtp) => fmtp.split(";").includes(`apt=${type}`));
   const vp8 = find("vp8");
   const h264 = find("h264", isCommonH264);
-  const videoRed = all.find(({ encoding }) => /^red\/90000/i.test(encoding))?.type ?? 0;
+  const parity = find("ulpfec");
+  // Video has no use for RED but to carry parity.
+  const videoRed = (parity && all.find(({ encoding }) => /^red\/90000/i.test(encoding))?.type) ?? 0;
   const digest = /^a=fingerprint:sha-256 (\S+)/im.exec(offer)?.[1] ?? "";
   return create(TransportSchema, {
     fingerprint: Uint8Array.from(digest.split(":"), (byte) => Number.parseInt(byte, 16)),
@@ -58,7 +60,7 @@ export function readTransport(offer: string, { videoSlots, audioSlots }: SlotCou
     vp8RtxPayloadType: rtx(vp8),
     h264PayloadType: h264,
     h264RtxPayloadType: rtx(h264),
-    parityPayloadType: find("ulpfec"),
+    parityPayloadType: parity,
     videoRedPayloadType: videoRed,
     videoRedRtxPayloadType: rtx(videoRed),
     resumesMedia: true,
