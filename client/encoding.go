@@ -31,8 +31,10 @@ type encoding struct {
 	rid           string
 	media, repair outbound
 
-	timeline   timeline
-	started    bool
+	timeline timeline
+	started  bool
+	// resting says that the last sample was one of discontinuous transmission.
+	resting    bool
 	timestamp  uint32 // the first, and once started the one of Sample.Time 0
 	pictureID  uint16
 	baseFrames uint8 // TL0PICIDX
@@ -90,6 +92,7 @@ func (e *encoding) bind(t *transport) {
 
 // send takes a sample that was written at some time, and may have been held since.
 func (e *encoding) send(s Sample, written, now time.Duration) {
+	rests := !e.track.video && len(s.Data) <= maxRestingOpus
 	s = e.track.encrypted(s)
 	perMillisecond, lasts := int64(videoRate/1000), time.Duration(0)
 	if !e.track.video {
@@ -104,6 +107,11 @@ func (e *encoding) send(s Sample, written, now time.Duration) {
 		e.started, e.timestamp = true, e.timestamp-ticks
 	}
 	timestamp := e.timestamp + ticks
+	// The first of a silence tells the decoder to make comfort noise.
+	if rests && e.resting {
+		return
+	}
+	e.resting = rests
 
 	b := e.track.c.transport.newBurst()
 	if written < now {

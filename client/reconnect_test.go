@@ -77,7 +77,7 @@ func TestATalkerWhoseUplinkAloneIsBlockedTurnsToARelay(t *testing.T) {
 		route.Probed = true
 		voice := r.publish(microphone)
 		for index := range uint64(limit / (20 * time.Millisecond)) {
-			must(0, voice.Write(Sample{Data: []byte{0xf8}, Time: time.Duration(index) * 20 * time.Millisecond}))
+			must(0, voice.Write(Sample{Data: []byte{0xf8, 0xff, 0xfe}, Time: time.Duration(index) * 20 * time.Millisecond}))
 			r.arrive(r.audio(1, 1+index))
 			time.Sleep(20 * time.Millisecond)
 			for _, m := range r.conn().take() {

@@ -14,6 +14,8 @@ const (
 	unmeasuredLevel = 50
 	// maxSilentOpus is the most bytes that an encoder spends on digital silence.
 	maxSilentOpus = 8
+	// maxRestingOpus is the most that an encoder with DTX makes of a frame that need not be sent.
+	maxRestingOpus = 2
 )
 
 // timeline keeps a layer's times rising, whatever its samples say.

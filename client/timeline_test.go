@@ -39,11 +39,11 @@ func TestSoundWithoutTimesIsPlacedByItsLengthAndItsPauses(t *testing.T) {
 	inCall(t, func(r *rig) {
 		track := r.publish(TrackConfig{Source: signalpb.Source_SOURCE_MICROPHONE})
 		const silk60, hybridTwo10, celtFive2 = 3 << 3, 12<<3 | 1, 16<<3 | 3
-		for _, packet := range [][]byte{{silk60}, {hybridTwo10}, {celtFive2, 5}, {silk60}} {
+		for _, packet := range [][]byte{{silk60, 0, 0}, {hybridTwo10, 0, 0}, {celtFive2, 5, 0}, {silk60, 0, 0}} {
 			r.write(track, Sample{Data: packet})
 		}
 		time.Sleep(time.Second)
-		r.write(track, Sample{Data: []byte{silk60}})
+		r.write(track, Sample{Data: []byte{silk60, 0, 0}})
 		var steps []uint32
 		packets := r.takeRTP()
 		for i, p := range packets[1:] {

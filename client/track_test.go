@@ -231,9 +231,9 @@ func TestWhatIsWrittenOnceAcknowledgedWaitsForTheHandshake(t *testing.T) {
 			r.attach(1, false)
 			r.answerCheck(1)
 			track := r.publish(microphone)
-			data := make([]byte, 1)
+			data := make([]byte, 3)
 			for i := range c.frames {
-				data[0] = byte(i)
+				data[2] = byte(i)
 				r.write(track, Sample{Data: data, Time: time.Duration(i) * 20 * time.Millisecond})
 				time.Sleep(20 * time.Millisecond)
 			}
@@ -284,4 +284,17 @@ func TestNoCallbackFollowsOnClose(t *testing.T) {
 		track.SetMuted(false)
 		r.wantGiven()
 	}, func(cfg *Config) { cfg.OnClose = func(error) { r.note("closed") } })
+}
+
+func TestOnlyTheFirstFrameOfASilenceIsSent(t *testing.T) {
+	inCall(t, func(r *rig) {
+		track := r.publish(TrackConfig{Source: signalpb.Source_SOURCE_MICROPHONE})
+		for i, data := range []string{"one", "x", "x", "x", "two"} {
+			r.write(track, Sample{Data: []byte(data), Time: time.Duration(i) * 20 * time.Millisecond})
+		}
+		sent := r.takeRTP()
+		if len(sent) != 3 || sent[2].SequenceNumber-sent[0].SequenceNumber != 2 || sent[2].Timestamp-sent[0].Timestamp != 4*960 {
+			r.t.Errorf("the packets are %v", sent)
+		}
+	})
 }

@@ -121,6 +121,7 @@ These are the decisions that the rest builds on, in the order in which to read t
 - [Layouts for recordings: who composes, names in any script, and what nine people cost](layouts.md)
 - [LiveKit's Egress on top of recordings](egress.md)
 - [Agents: who has a job, and how a gateway finds one](agents.md)
+- [Sending no silence: DTX, and a gate for noise](silence.md)
 - [Breakouts: one log's decision, and a sealed pass](breakouts.md)
 - [A move's destination decides first](invitations.md)
 - [A pass is copied, and never merged by dates](copy-and-never-merge.md)

@@ -172,8 +172,10 @@ func (s *Section) answerParameters(f format) string {
 		return "minptime=10;useinbandfec=1;stereo=1;sprop-stereo=1"
 	case s.Stereo || s.track.Source == signalpb.Source_SOURCE_SCREEN_AUDIO || parameter(f.parameters, "sprop-stereo") == "1":
 		return "minptime=10;useinbandfec=1;stereo=1"
+	case s.Continuous:
+		return "minptime=10;useinbandfec=1"
 	}
-	return "minptime=10;useinbandfec=1"
+	return "minptime=10;useinbandfec=1;usedtx=1"
 }
 
 func (s *Section) writePublished(t *text) {

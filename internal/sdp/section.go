@@ -35,8 +35,8 @@ type Section struct {
 	SSRC uint32
 	// Stream and Track name what is played there, and have defaults. A client keeps one stream's tracks in step.
 	Stream, Track string
-	// Stereo asks for two channels of the sound that is published.
-	Stereo bool
+	// Stereo asks for two channels of the sound that is published, and Continuous for its silences too. Stereo is always continuous, as music should be.
+	Stereo, Continuous bool
 
 	offer      *Offer
 	name       pion.MediaName

@@ -159,7 +159,7 @@ func (ps *publications) accept(offer *sdp.Offer) (fresh []*publication) {
 		if p.track.Codec != signalpb.Codec_CODEC_UNSPECIFIED {
 			codecs = []signalpb.Codec{p.track.Codec}
 		}
-		s.Stereo = p.add.GetStereo()
+		s.Stereo, s.Continuous = p.add.GetStereo(), p.add.GetDisableDtx()
 		if offered, err := s.Publish(p.track.Source, codecs); err != nil {
 			ps.stopTrack(p, err.Error())
 		} else if p.track.Mid == "" {

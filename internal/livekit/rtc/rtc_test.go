@@ -3,6 +3,7 @@ package rtc
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/url"
 	"os"
 	"strings"
@@ -394,5 +395,17 @@ func TestAnEvictionWaitsForThePacketInHandButNotForEver(t *testing.T) {
 				t.Errorf("the client is still kept (its packet commits: %v)", commits)
 			}
 		})
+	}
+}
+
+func TestAMicrophoneIsAskedForDTXUnlessItsClientObjects(t *testing.T) {
+	for options, want := range map[string]bool{"": true, "disable_dtx:true": false, "stereo:true": false} {
+		b := newBench(t)
+		b.clientSays(`add_track{cid:"y" source:MICROPHONE ` + options + `}`)
+		b.takes(offerOf(t, "go"))
+		b.commit()
+		if got := strings.Contains(fmt.Sprint(b.told()), "usedtx=1"); got != want {
+			t.Errorf("with %q, DTX is asked for: %v", options, got)
+		}
 	}
 }

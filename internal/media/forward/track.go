@@ -80,6 +80,9 @@ type track struct {
 	gathering gathering
 	overflow  overflow
 	voice     speaker.Voice
+	gate      speaker.Gate
+	// passedOver says that its newest packet had no talker slot.
+	passedOver bool
 
 	// heard is the newest packet's arrival, and since the first after a silence.
 	heard, since time.Duration
@@ -178,14 +181,20 @@ func (t *track) accept(p *Packet, now time.Duration) {
 
 // speak sends an audio packet to those who have subscribed to it and, if it is among the loudest, to everybody else.
 func (t *track) speak(l *layer, p *Packet, now time.Duration) {
+	// A screen's sound is not somebody talking, however loud it is, nor noise, however steady.
+	screen, level := t.info.Source == signalpb.Source_SOURCE_SCREEN_AUDIO, t.gate.Observe(p.Level, now)
+	onlyNoise := !screen && !t.gate.Open(now)
 	for _, s := range t.watchers {
-		if s.member.live {
+		switch {
+		case !s.member.live:
+		case onlyNoise && s.member.transport.GatewayDtls: // LiveKit's clients subscribe to every microphone, in place of talker slots.
+			s.stop()
+		default:
 			s.play(l, p, now)
 		}
 	}
-	// A screen's sound is not somebody talking, however loud it is.
-	talks := t.info.Source != signalpb.Source_SOURCE_SCREEN_AUDIO && t.talk(l, p, now)
-	single := len(t.room.loudestOnly) > 0 && (talks || t.info.Source == signalpb.Source_SOURCE_SCREEN_AUDIO)
+	talks := !screen && t.talk(l, p, level, now)
+	single := len(t.room.loudestOnly) > 0 && (talks || screen)
 	if single {
 		t.playIfLoudest(l, p, talks, now)
 	}
@@ -196,8 +205,10 @@ func (t *track) speak(l *layer, p *Packet, now time.Duration) {
 }
 
 // talk reports whether the track holds one of the talkers' slots, and plays the packet there if so.
-func (t *track) talk(l *layer, p *Packet, now time.Duration) bool {
-	talkerSlot, selected := t.room.speakers.Observe(t.info.Id, speaker.Sound{Sender: t.info.Participant, Level: p.Level, Captured: p.Captured, Duration: audioLength(p.duration)}, now)
+func (t *track) talk(l *layer, p *Packet, level uint8, now time.Duration) bool {
+	talkerSlot, selected := t.room.speakers.Observe(t.info.Id, speaker.Sound{Sender: t.info.Participant, Level: level, Captured: p.Captured, Duration: audioLength(p.duration)}, now)
+	returns := t.passedOver
+	t.passedOver = !selected
 	if !selected {
 		return false
 	}
@@ -206,7 +217,11 @@ func (t *track) talk(l *layer, p *Packet, now time.Duration) bool {
 		for _, m := range batch {
 			listener := m.live && m.listens && m.id != t.info.Participant
 			if listener && (len(t.watchers) == 0 || !m.slots.pins(t)) && m.mayHear(t) {
-				m.slots.talker(talkerSlot).play(l, p, now)
+				s := m.slots.talker(talkerSlot)
+				if returns && s.open { // What was passed over must not look lost.
+					s.stop()
+				}
+				s.play(l, p, now)
 			}
 		}
 	}

@@ -184,7 +184,7 @@ function answerSection(
     ...kept.flatMap(({ type, encoding, name, fmtp }) => [
       `a=rtpmap:${type} ${encoding}`,
       ...(name === "opus"
-        ? [`a=fmtp:${type} minptime=10;useinbandfec=1${stereo ? ";stereo=1" : ""}`]
+        ? [`a=fmtp:${type} minptime=10;useinbandfec=1${stereo ? ";stereo=1" : sendsAudio ? ";usedtx=1" : ""}`]
         : fmtp
           ? [`a=fmtp:${type} ${fmtp}`]
           : []),
