@@ -65,7 +65,9 @@ type Figures struct {
 
 	PacketsPerS     float64 `json:"packets_per_s"`
 	PayloadMbitPerS float64 `json:"payload_mbit_per_s"`
-	DeliveryRatio   float64 `json:"delivery_ratio"`
+	// NoisePacketsPerS is the part of PacketsPerS that came from open microphones whose owners did not talk.
+	NoisePacketsPerS float64 `json:"noise_packets_per_s,omitempty"`
+	DeliveryRatio    float64 `json:"delivery_ratio"`
 	// UsableRatio is the share of the frames due that were usable.
 	UsableRatio          float64 `json:"usable_ratio"`
 	AudioUsableRatio     float64 `json:"audio_usable_ratio"`
@@ -262,6 +264,7 @@ func (g *GroupSummary) figures(duration time.Duration, timeline Timeline) Figure
 		MessagesRefused:       n[messagesRefused],
 		SignallingPacketsPerS: perSecond(n[segments], duration),
 		PacketsPerS:           perSecond(n[packetsReceived], duration),
+		NoisePacketsPerS:      perSecond(n[noiseReceived], duration),
 		PayloadMbitPerS:       perSecond(8*n[bytesReceived], duration) / 1e6,
 		DeliveryRatio:         share(n[packetsDelivered], n[packetsDue]),
 		UsableRatio:           share(n[framesUsable], n[framesDue]),

@@ -59,6 +59,7 @@ const (
 	messagesRefused
 	segments
 	packetsReceived
+	noiseReceived
 	packetsDue
 	packetsDelivered
 	framesDue

@@ -87,6 +87,9 @@ type Packet struct {
 	Recovered bool
 }
 
+// Noise is each packet of an open microphone whose owner does not talk: 20 ms of Opus. It is never due, and is only counted.
+const Noise = "\xf8the hum of a quiet room, which a worker may pass on for a while and then leaves out"
+
 // Receives judges a packet.
 func (p *Participant) Receives(packet Packet, now time.Duration) {
 	frame, offset, intact := identify(packet.Payload, now)
@@ -99,6 +102,10 @@ func (p *Participant) Receives(packet Packet, now time.Duration) {
 	p.handedOver(packet.Epoch, "media", now)
 	if !packet.Video {
 		packet.Slot = audioSlot
+	}
+	if !packet.Video && string(packet.Payload) == Noise {
+		p.countNoise(packet, now)
+		return
 	}
 	in := p.inflow(packet.Slot, packet.Track)
 	allowed, known := p.allowedUntil(in, inflowID{packet.Slot, packet.Track})
@@ -119,6 +126,14 @@ func (p *Participant) Receives(packet Packet, now time.Duration) {
 		return
 	}
 	p.found(WrongMedia, now, "%s in epoch %s brought %s", streamName(packet.Slot, packet.Track), epochName(packet.Epoch), wrong)
+}
+
+func (p *Participant) countNoise(packet Packet, now time.Duration) {
+	if p.room.run.Measured().Contains(now) && !packet.Recovered {
+		p.counts[packetsReceived]++
+		p.counts[noiseReceived]++
+		p.counts[bytesReceived] += uint64(len(packet.Payload))
+	}
 }
 
 // allowedUntil takes an inflow, which is nil if there is none under that id, and says when it last had a reason to come.

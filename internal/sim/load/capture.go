@@ -35,6 +35,8 @@ type capture struct {
 	due    time.Duration
 	began  time.Duration
 	level  uint8
+	// idle says that an open microphone sends noise.
+	idle bool
 }
 
 // track is a published one of either kind of client.
@@ -64,6 +66,9 @@ func (p *person) newCapture(kind signalpb.Source) *capture {
 func (c *capture) video() bool { return c.rates != nil }
 
 func (c *capture) screen() bool { return c.kind == signalpb.Source_SOURCE_SCREEN }
+
+// open reports whether it is a microphone that sends noise while its owner does not talk.
+func (c *capture) open() bool { return !c.video() && c.p.seat < c.p.room.group.OpenMicrophones }
 
 // publish asks for the track.
 func (c *capture) publish() {
@@ -125,6 +130,7 @@ func (c *capture) live() {
 	if c.video() {
 		c.p.room.videoOn(c)
 	} else {
+		c.leaveOpen(c.p.room.g.now())
 		c.p.room.fillFloor()
 	}
 }
@@ -135,13 +141,28 @@ func (c *capture) start(level uint8) {
 		return
 	}
 	l, now := c.p.loop, c.p.room.g.now()
+	if c.open() {
+		c.until.Store(int64(now - 1)) // No noise may take the place of her first frame.
+	}
 	c.source.Capture(true, now)
-	l.do(func() {
-		c.began = now
-		c.number, c.level = max(c.number, c.cadence.Next(now)), level
-		c.due = c.cadence.At(c.number)
+	l.do(func() { c.begin(now, level, false) })
+}
+
+// leaveOpen has an open microphone send noise from some time on.
+func (c *capture) leaveOpen(from time.Duration) {
+	if c.open() && !c.p.leaving {
+		c.p.loop.do(func() { c.begin(from, 0, true) })
+	}
+}
+
+func (c *capture) begin(now time.Duration, level uint8, idle bool) {
+	l := c.p.loop
+	if !c.idle {
 		l.captures = append(l.captures, c)
-	})
+	}
+	c.began, c.idle = now, idle
+	c.number, c.level = max(c.number, c.cadence.Next(now)), level
+	c.due = c.cadence.At(c.number)
 }
 
 func (c *capture) stop() {
@@ -150,7 +171,8 @@ func (c *capture) stop() {
 	c.until.Store(int64(now))
 	c.p.room.catchUp()
 	c.source.Capture(false, now)
-	l.do(func() { l.captures = slice.Without(l.captures, c) })
+	l.do(func() { l.captures, c.idle = slice.Without(l.captures, c), false })
+	c.leaveOpen(now + 1)
 }
 
 // owes reports whether the next frame has been captured by a time.
@@ -167,6 +189,11 @@ func (c *capture) shoot() {
 	frame := check.Frame{Room: r.record.Tag, Track: c.id, Number: c.number, Captured: c.due, Video: c.video(), Size: audioSize}
 	c.number++
 	c.due = c.cadence.At(c.number)
+	if c.idle {
+		level := noiseLevel + uint8(c.random.IntN(noiseSpread))
+		_ = c.track.Write(client.Sample{Data: []byte(check.Noise), Time: frame.Captured, Level: level}) // As in write.
+		return
+	}
 	if !frame.Video {
 		c.write(&frame)
 		return

@@ -14,6 +14,8 @@ const (
 	shortestTurn, longestTurn = 2 * time.Second, 6 * time.Second
 	// Each further talker is a little quieter, in -dBov, so that the loudest are well defined.
 	loudestLevel, levelStep, quietestLevel = 20, 3, 50
+	// The packets of a quiet room vary this much.
+	noiseLevel, noiseSpread = 62, 6
 )
 
 func (r *room) microphones() int {
@@ -67,6 +69,8 @@ func (r *room) yieldFloor(c *capture) {
 		c.stop()
 		r.floor[place] = nil
 		r.passTurn(place)
+	} else if c != nil && c.source != nil && c.open() {
+		c.stop()
 	}
 }
 

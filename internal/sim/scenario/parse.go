@@ -175,6 +175,7 @@ func (s *Scenario) readGroup(g *Group, node *yaml.Node) error {
 		"size":               g.Size.read,
 		"cameras":            g.Cameras.read,
 		"talkers":            whole(&g.Talkers, 0, maxRoomSize),
+		"open_microphones":   whole(&g.OpenMicrophones, 0, maxRoomSize),
 		"tiles":              whole(&g.Tiles, 0, maxTiles),
 		"media":              g.Media.read,
 		"without_media":      share(&g.WithoutMedia),

@@ -53,8 +53,10 @@ type Group struct {
 	// Screens is how many people in each room share one. Everybody else watches them all.
 	Screens int
 	Talkers int
-	Tiles   int
-	Media   Media
+	// OpenMicrophones is how many people in each room send noise while they do not talk.
+	OpenMicrophones int
+	Tiles           int
+	Media           Media
 	// WithoutMedia is the share of the rooms, from 0 to 1, whose media is None.
 	WithoutMedia float64
 	// These are means per participant; 0 is never.
