@@ -6,7 +6,8 @@
 
 **Fix.** After a crash, a relayed client doubts its path, so a report follows each answer.
 
-Browsers needed no change. In `relay.test.ts` a listener on TCP was back after about 1 s in either engine, and once after 1.7 s in Firefox. One on UDP took 80 ms.
+Browsers had the same fault, which at first hid behind a quicker path. A listener on TCP was mostly back after 1 s, but in some runs only after 1.7 to 2.7 s.
+Each `Attached` gave the path 2.2 s to change, though a relayed one stays through a crash. The SDK now doubts it at once instead. "a relayed listener whose relay crashes with her worker" failed before.
 If no relay has heard her lately, the successor now [searches for one](1138-a-player-went-dark-with-its-relay.md#a-lost-machine).
 
 **Tests.** `client.TestAListenerShowsWhereSheIsWhenHerRelayedRoomHasANewOwner` and `scenarios/worker-and-relay.yaml`.

@@ -35,6 +35,11 @@ export class Fallback {
     [this.#bytes, this.#looks, this.#resetAt] = [undefined, 0, now];
   }
 
+  /** A relayed path stays through a crash, so it gets no time to change. Its relay may have crashed too. */
+  doubt(): void {
+    [this.#bytes, this.#looks] = [undefined, steadyLooks];
+  }
+
   changing(now: number): boolean {
     return now - this.#resetAt < patienceMs.changing;
   }

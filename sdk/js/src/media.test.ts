@@ -129,6 +129,38 @@ test.each([
   expect(request).not.toHaveBeenCalled();
 });
 
+test("a relayed listener whose relay crashes with her worker asks for another within a second", async () => {
+  vi.useFakeTimers();
+  onTestFinished(() => void vi.useRealTimers());
+  const route = create(RouteSchema, {
+    addresses: ["relay:1"],
+    relayAddresses: ["relay:1"],
+    transport: 1n,
+    keyed: true,
+  });
+  const request = vi.fn(() => ({ decided: Promise.resolve({}) }));
+  const send = ({ value }: { value: { probe?: boolean } }) => {
+    if (value.probe) setTimeout(() => media.route({ ...route, probed: true }), 10);
+  };
+  const session = { request, send, reportAtBeat: vi.fn() } as unknown as Session;
+  const listener = { stateChanged: () => {}, rescued: () => {} } as MediaListener;
+  const media = new Media(session, { transport: {} } as Blueprint, "all", listener);
+  media.peer = {
+    secured: true,
+    route,
+    follow: async () => {},
+    steering: { astray: async () => false, addresses: route.addresses },
+    connection: { getStats: async () => new Map([["pair", { type: "candidate-pair", bytesReceived: 1 }]]) },
+  } as unknown as Peer;
+  await vi.advanceTimersByTimeAsync(80);
+  media.attached(2n, false, false);
+  await vi.advanceTimersByTimeAsync(220);
+  await media.checkReach(true);
+  setInterval(() => media.checkReach(false), 100);
+  await vi.advanceTimersByTimeAsync(700);
+  expect(request).toHaveBeenCalledOnce();
+});
+
 test.each([
   ["relay:1", 1],
   ["worker:1", 0],

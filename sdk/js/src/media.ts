@@ -108,10 +108,11 @@ export class Media {
     this.#attachedAt = performance.now();
     this.#checks.reset();
     this.#moved ||= moved;
-    this.#fallback.reset(performance.now());
     if (moved && !seamless) this.#orphaned = true;
     // A new owner brings an ICE restart of its own, except behind a relay.
     const relayed = this.peer !== undefined && isRelayed(this.peer.route);
+    if (moved && relayed && !seamless) this.#fallback.doubt();
+    else this.#fallback.reset(performance.now());
     if (moved && !relayed) this.#suspectUntil = 0;
     else if (resumed) this.suspectNetwork();
     this.#reach = { epoch, judge: new Reach(), lost: false, told: false, checkedAt: 0 };
