@@ -196,8 +196,8 @@ func (p *Placer) successor(r *room) *worker {
 		return r.previous // It still carries the room's media, and while it has rooms the rollout cannot go on.
 	case r.owner.serving() && !r.owner.Lost() && !announced && !r.quarantined:
 		return r.owner // Its clients are on their way to it already.
-	case p.readyStandby(r) != nil && !announced:
-		return r.standby
+	case p.pairedWorker(r) != nil && !announced:
+		return p.pairedWorker(r)
 	}
 	return p.cheapest(func(w *worker) float64 { return p.rank(w, r) })
 }

@@ -30,7 +30,7 @@ func (p *Placer) prepare() {
 			p.preparedAt = p.now
 		}
 		for _, r := range slices.SortedFunc(maps.Values(w.rooms), suspectsFirst) {
-			r.preloaded = p.readyStandby(r)
+			r.preloaded = p.pairedWorker(r)
 			if r.preloaded == nil {
 				r.preloaded = p.cheapest(func(to *worker) float64 {
 					if to.Suspect() {

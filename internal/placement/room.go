@@ -57,6 +57,9 @@ type room struct {
 	// standby was chosen at standbySince.
 	standby      *worker
 	standbySince time.Time
+	// former is the last standby that another replaced, at formerSince.
+	former      *worker
+	formerSince time.Time
 	// next is where a planned move is about to take the room, and why is the reason.
 	next *worker
 	why  string

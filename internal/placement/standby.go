@@ -19,6 +19,8 @@ const (
 	reviewSoon, reviewTime = 500 * time.Millisecond, 500 * time.Microsecond
 	// standbyLead is how long clients get to check their path to a new standby, before a move that can wait.
 	standbyLead = time.Second
+	// pairsLinger is a second short of how long a worker keeps the pairs of a room that it no longer stands by for.
+	pairsLinger = 9 * time.Second
 	// standbyDuties is how many times its capacity a worker stands by for.
 	standbyDuties = 2
 )
@@ -52,6 +54,9 @@ func (p *Placer) NewStandbys() (changes []Successor) {
 func (p *Placer) setStandby(r *room, to *worker) bool {
 	if to == r.standby {
 		return false
+	}
+	if r.standby != nil && to != nil {
+		r.former, r.formerSince = r.standby, p.now
 	}
 	p.change(r, func() { r.standby = to })
 	r.standbySince, p.newStandbys = p.now, append(p.newStandbys, r)
@@ -218,8 +223,18 @@ func (p *Placer) leastCloseness() int {
 
 // readyStandby returns a room's standby if that can take the room now, and else nil.
 // One that is avoided will do, since it would have been replaced if there were a better one.
-func (p *Placer) readyStandby(r *room) *worker {
-	w := r.standby
+func (p *Placer) readyStandby(r *room) *worker { return p.ifReady(r.standby, r) }
+
+// pairedWorker returns a worker that can take a room now and move its clients with no gateway, or nil. A standby
+// that was replaced keeps its pairs for a time. A drain's destination, which takes its place, may share the owner's zone.
+func (p *Placer) pairedWorker(r *room) *worker {
+	if standby := p.readyStandby(r); standby != nil || r.former == r.owner || p.now.Sub(r.formerSince) > pairsLinger {
+		return standby
+	}
+	return p.ifReady(r.former, r)
+}
+
+func (p *Placer) ifReady(w *worker, r *room) *worker {
 	if w == nil || !w.serving() {
 		return nil
 	}
