@@ -49,12 +49,15 @@ func (c *channel) ID() uint64 { return c.id }
 func (c *channel) Full() bool { return c.conn.Full(c.room.name) }
 
 func (c *channel) Send(m *clusterpb.ToWorker) {
-	c.conn.SendFor(c.room.name, m, 0)
 	switch m.GetKind().(type) {
 	case *clusterpb.ToWorker_Request:
 		requests.Inc()
+		c.conn.SendFor(c.room.name, m, c.worker.untilGrid(m.GetRequest()))
 	case *clusterpb.ToWorker_Attach, *clusterpb.ToWorker_Resumes, *clusterpb.ToWorker_Confirm:
+		c.conn.SendFor(c.room.name, m, 0)
 		c.conn.Hurry() // Media waits for these.
+	default:
+		c.conn.SendFor(c.room.name, m, 0)
 	}
 }
 

@@ -46,7 +46,9 @@ type findings struct {
 	everCutOff atomic.Bool
 	// behind and overloaded say what the gateway sheds. See limits.go.
 	behind, overloaded atomic.Bool
-	progress           ops.Progress
+	// busy has requests gathered. See grid.go.
+	busy     atomic.Bool
+	progress ops.Progress
 }
 
 func (h *findings) verdict(shard int) verdict { return verdict(h.verdicts[shard].Load()) }
@@ -178,6 +180,7 @@ func (w *watch) measureBacklog(now time.Time, judging bool) {
 	}
 	w.g.health.behind.Store(w.keptUp != now)
 	w.g.health.overloaded.Store(now.Sub(w.keptUp) >= overloadedAfter && delay >= overloadedAt)
+	w.g.health.busy.Store(w.g.clients.count() >= gatherFrom)
 	waitingGauge.Set(float64(waiting))
 	delayGauge.Set(delay.Seconds())
 }

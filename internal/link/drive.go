@@ -19,6 +19,8 @@ type driver struct {
 	// batch is the write in progress, which has been given to the stream up to written.
 	batch   []byte
 	written int
+	// ripe gives the link a turn when what may wait is due.
+	ripe *time.Timer
 }
 
 // DialerOf returns what Dial uses under a context in place of TCP, or nil.
@@ -29,13 +31,15 @@ func DialerOf(ctx context.Context) Dialer {
 
 // Drive serves a link that was dialled through package tick in its poller's turns. That spares
 // a process with many links the waking of two goroutines for each message. Nothing may have
-// been sent yet. What is sent from now on ignores waits and pacing, and leaves in turn with the
+// been sent yet. What is sent from now on ignores pacing, and leaves after its wait in turn with the
 // poller's other work, or ahead of it after a Hurry.
 //
 // Drive calls started once the link may be sent on. receive takes each message, which is good
 // only for the call, and must not block. Drive returns when the link has ended, after the last receive.
 func (c *Conn) Drive(started func(), receive func(encoded []byte) error) error {
 	d := &driver{link: c, stream: c.conn.NetConn().(tick.Stream), receive: receive}
+	d.ripe = time.AfterFunc(time.Hour, func() { d.stream.Wake(tick.Prompt) })
+	defer d.ripe.Stop()
 	c.mu.Lock()
 	c.driver = d
 	c.mu.Unlock()
@@ -55,10 +59,13 @@ func (c *Conn) Drive(started func(), receive func(encoded []byte) error) error {
 
 // wake needs the link's lock.
 func (d *driver) wake() {
-	if d.link.output.hurry {
+	switch out := &d.link.output; {
+	case out.hurry:
 		d.stream.Wake(tick.Link)
-	} else {
+	case out.due.IsZero() || out.queue.held > 0:
 		d.stream.Wake(tick.Prompt)
+	default:
+		d.ripe.Reset(time.Until(out.due))
 	}
 }
 
@@ -113,8 +120,11 @@ func (d *driver) take() bool {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.output.due = time.Time{}
-	d.batch, _ = c.takeLocked(spare, time.Time{})
+	var wait time.Duration
+	d.batch, wait = c.takeLocked(spare, time.Time{})
+	if wait > 0 {
+		d.ripe.Reset(wait)
+	}
 	if d.batch == nil {
 		d.batch = spare
 	}
