@@ -52,7 +52,7 @@ func (c *channel) Send(m *clusterpb.ToWorker) {
 	switch m.GetKind().(type) {
 	case *clusterpb.ToWorker_Request:
 		requests.Inc()
-		c.conn.SendFor(c.room.name, m, c.worker.untilGrid(m.GetRequest()))
+		c.conn.SendFor(c.room.name, m, c.room.g.untilGrid(m.GetRequest()))
 	case *clusterpb.ToWorker_Attach, *clusterpb.ToWorker_Resumes, *clusterpb.ToWorker_Confirm:
 		c.conn.SendFor(c.room.name, m, 0)
 		c.conn.Hurry() // Media waits for these.

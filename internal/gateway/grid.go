@@ -6,8 +6,8 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// A worker spends more on waking up for a request than on the request. So busy gateways hold requests until the next
-// point of a grid on the wall clock, and the worker takes those of all gateways together. See journal/request-grid.md.
+// A worker spends more on waking up for a request than on the request. So busy gateways hold requests until the next point of a
+// grid on the wall clock. A worker then takes those of all gateways together, and the store those of all workers. See journal/request-grid.md.
 
 const (
 	gridStep = 20 * time.Millisecond
@@ -15,11 +15,10 @@ const (
 	gatherFrom = 1000
 )
 
-// untilGrid returns how long a request for the worker may wait. One that is repeated after a handoff has waited enough.
-func (w *worker) untilGrid(request *signalpb.Request) time.Duration {
-	if !w.g.health.busy.Load() || request.GetRetry() {
+// untilGrid returns how long a request may wait. One that is repeated after a handoff has waited enough.
+func (g *gateway) untilGrid(request *signalpb.Request) time.Duration {
+	if !g.health.busy.Load() || request.GetRetry() {
 		return 0
 	}
-	phase := w.who.GetId() % uint64(gridStep)
-	return gridStep - time.Duration((uint64(time.Now().UnixNano())+phase)%uint64(gridStep))
+	return gridStep - time.Duration(time.Now().UnixNano())%gridStep
 }

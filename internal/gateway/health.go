@@ -147,6 +147,7 @@ func (w *watch) run() {
 		rate, sampled := askRate(len(w.workers), listed), len(w.workers) < listed
 		w.callRoll(now, sampled) //mutant:roll-call
 		w.measureBacklog(now, judging)
+		w.g.health.busy.Store(w.g.clients.count() >= gatherFrom)
 		w.judge(now, judging)
 		if judging {
 			w.notifier.sweep(now, &w.survey)
@@ -180,7 +181,6 @@ func (w *watch) measureBacklog(now time.Time, judging bool) {
 	}
 	w.g.health.behind.Store(w.keptUp != now)
 	w.g.health.overloaded.Store(now.Sub(w.keptUp) >= overloadedAfter && delay >= overloadedAt)
-	w.g.health.busy.Store(w.g.clients.count() >= gatherFrom)
 	waitingGauge.Set(float64(waiting))
 	delayGauge.Set(delay.Seconds())
 }
