@@ -9,6 +9,8 @@ import (
 	"github.com/lanternwork/lantern/internal/link"
 )
 
+const messagesOnLinks = "messages on links"
+
 // simConn is one end of an ordered link. Closing it loses some of what is in flight.
 type simConn struct {
 	w       *World
@@ -131,6 +133,7 @@ func (c *simConn) carry(data []byte) {
 	w := c.w
 	w.note(uint64(len(data)))
 	at := max(c.busy, w.Now+c.held()+c.distance+c.latency/2+w.upTo(c.latency))
+	w.Seen[messagesOnLinks]++
 	c.busy = at
 	w.after(at-w.Now, c.other.in, func() {
 		if at <= c.cut && c.other.open() {
