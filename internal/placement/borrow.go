@@ -17,8 +17,9 @@ import (
 const (
 	// borrowAhead is how far short of refusing rooms a shard begins to borrow.
 	borrowAhead = 0.05
-	// A cell lends while its workers' mean fill is under spareFill, or under lenderShare of the borrower's.
-	spareFill, lenderShare = targetLoad * 2 / 3, 0.9
+	// A cell lends while its workers' mean fill is under spareFill, or under aheadShare of the borrower's.
+	// To spare a room its refusal, any cell that is less full does.
+	spareFill, aheadShare, refusalShare = targetLoad * 2 / 3, 0.9, 1
 	// spreadFill is how full a shard that has begun to borrow lets its workers get, so that no lender is left without a reserve.
 	spreadFill = 0.5
 	// Rooms come back once the cell's own workers have been enough for returnPatience. By seats, that is under returnSeats.
@@ -56,13 +57,13 @@ func (p *Placer) keepLoans() {
 		return
 	}
 	limit := hotFill
-	for p.lacksWorkers(limit) && p.borrow() { //mutant:borrow-when-short
+	for p.lacksWorkers(limit) && p.borrow(aheadShare) { //mutant:borrow-when-short
 		limit = spreadFill
 	}
 	stuck := slices.ContainsFunc(p.workers, func(w *worker) bool { return w.waiting == waitsForSeats })
 	if stuck && !p.now.Before(p.loans.nextForDrain) {
 		p.loans.nextForDrain = p.now.Add(2 * stuckRetry)
-		p.borrow()
+		p.borrow(refusalShare)
 	}
 	anyBorrowed := slices.ContainsFunc(p.workers, (*worker).borrowed)
 	p.loans.enough.Track(p.now, anyBorrowed && !stuck && p.ownAreEnough())
@@ -134,11 +135,11 @@ func (w *worker) forOthers() need {
 }
 
 // borrow adds one worker, and reports false if there is none to be had. One that was being returned comes first.
-func (p *Placer) borrow() bool {
+func (p *Placer) borrow(share float64) bool {
 	returning := p.cheapestAmong(func(w *worker) bool { return w.returning }, func(w *worker) float64 { return -float64(len(w.rooms)) })
 	if returning != nil {
 		returning.returning = false
-	} else if i := p.bestLender(); i >= 0 {
+	} else if i := p.bestLender(share); i >= 0 {
 		p.take(p.loans.lenders[i])
 		p.loans.lenders = slices.Delete(p.loans.lenders, i, i+1)
 	} else {
@@ -149,8 +150,8 @@ func (p *Placer) borrow() bool {
 	return true
 }
 
-// bestLender returns the position of the emptiest lender whose cell has space, or -1.
-func (p *Placer) bestLender() (best int) {
+// bestLender returns the position of the emptiest lender whose cell has space, or -1. Share is of the borrower's mean fill.
+func (p *Placer) bestLender(share float64) (best int) {
 	var fills, counts [shardlist.MaxShards + 1]float64
 	for i := range p.loans.lenders {
 		o := &p.loans.lenders[i]
@@ -161,9 +162,10 @@ func (p *Placer) bestLender() (best int) {
 			counts[o.Cell()]++
 		}
 	}
-	used, _ := p.used()
+	used, unmeasured := p.used()
+	used.cost += min(p.yetToShow(), unmeasured) // Rooms are refused by this too.
 	capacity, count := p.capacityOf(p.sound)
-	limit := max(spareFill, lenderShare*used.of(capacity))
+	limit := max(spareFill, share*used.of(capacity))
 	best = -1
 	for i := range p.loans.lenders {
 		o := &p.loans.lenders[i]

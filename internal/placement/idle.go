@@ -11,7 +11,7 @@ import (
 // to nothing, so however full the fleet is, it returns nil only if no worker is in service.
 func (p *Placer) CreateIdle(name string) *logpb.Worker {
 	r := &room{name: name, Traits: roomlog.Traits{Ended: true}, claimed: p.now}
-	if p.NoWorker() && !p.borrow() {
+	if p.NoWorker() && !p.borrow(refusalShare) {
 		return nil
 	}
 	owner := p.cheapest(func(w *worker) float64 {

@@ -195,7 +195,7 @@ func (p *Placer) Create(name string, expected uint32) *logpb.Worker {
 	r := &room{name: name, Traits: roomlog.Traits{Expected: expected}, opening: newRoomSize, claimed: p.now}
 	p.appraise(r)
 	owner := p.admit(r)
-	for owner == nil && p.borrow() {
+	for owner == nil && p.borrow(refusalShare) {
 		owner = p.admit(r)
 	}
 	if owner == nil {
