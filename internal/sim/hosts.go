@@ -124,8 +124,8 @@ const crowd = 1000
 // the fewest people. Those with media cost far more, so they are counted apart.
 // They avoid the hosts of crowds, as long as that leaves them most hosts.
 func (cfg Config) deal(rooms []scenario.Room) []scenario.Room {
+	hosts, rooms := cfg.ownCell(rooms)
 	slices.SortStableFunc(rooms, func(a, b scenario.Room) int { return cmp.Compare(b.Size, a.Size) })
-	hosts := cfg.clientHosts()
 	withMedia, without := make([]int, len(hosts)), make([]int, len(hosts))
 	var own []scenario.Room
 	avoided := 0

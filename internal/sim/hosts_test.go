@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 )
 
@@ -91,5 +93,32 @@ func TestACrowdSharesItsHostWithNoMedia(t *testing.T) {
 	}
 	if dealt != len(s.Rooms()) || crowds < 5 {
 		t.Errorf("%d of %d rooms were dealt, and %d hosts have a crowd", dealt, len(s.Rooms()), crowds)
+	}
+}
+
+func TestTheHostsOfCellsPlayEachRoomOnceAndControlOnlyTheirOwnPaths(t *testing.T) {
+	s, err := scenario.Load("../../scenarios/bench/thin-cells.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	workers := Host{Host: cluster.Host{Roles: []cluster.Role{cluster.Worker}}}
+	cfg := Config{Scenario: s, Hosts: slices.Concat(slices.Repeat([]Host{{Clients: true}}, 20), slices.Repeat([]Host{workers}, 30))}
+	dealt, paths := 0, 0
+	for cfg.Host = range cfg.Hosts {
+		for _, room := range cfg.deal(s.Rooms()) {
+			dealt++
+			if shardlist.Position(room.Name, 10) != cfg.Host%10 {
+				t.Fatalf("host %d plays %s", cfg.Host, room.Name)
+			}
+		}
+		for peer := range cfg.paths().Peers {
+			paths++
+			if peer%10 != cfg.Host%10 {
+				t.Fatalf("host %d has a control to host %d", cfg.Host, peer)
+			}
+		}
+	}
+	if dealt != len(s.Rooms()) || paths != 2*20*3 {
+		t.Errorf("%d of %d rooms were dealt, with %d ends of paths", dealt, len(s.Rooms()), paths)
 	}
 }

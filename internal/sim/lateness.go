@@ -18,12 +18,11 @@ const surge = 1.5
 // paths pairs each host that has clients with each that has workers.
 func (cfg Config) paths() standstill.Paths {
 	paths := standstill.Paths{Host: cfg.Host, Peers: map[int]netip.AddrPort{}}
-	serves := func(h Host) bool { return slices.Contains(h.Roles, cluster.Worker) }
 	for i, other := range cfg.Hosts {
-		own, address := cfg.Hosts[cfg.Host], netip.AddrPortFrom(other.IP, uint16(cfg.FirstPort))
+		address := netip.AddrPortFrom(other.IP, uint16(cfg.FirstPort))
 		if i == cfg.Host {
 			paths.Listen = cluster.Config{Bind: cfg.Bind}.Bound(address)
-		} else if own.Clients && serves(other) || other.Clients && serves(own) {
+		} else if cfg.exchangeMedia(cfg.Host, i) || cfg.exchangeMedia(i, cfg.Host) {
 			paths.Peers[i] = address
 		}
 	}
