@@ -25,4 +25,18 @@ but for the order of one list and a date that only the old design of moves read.
 **What failed.** We deleted the frozen replay of the first two releases, and the conditions on versions 3 and 4, and replayed old logs by today's rules. That saved 270 lines.
 But 83 of 3,506 answers of the stored logs changed: attributes of the admin API appeared or went, and a lapsed removal held again. Such a log would not have opened whole, so the old rules stay.
 
-**What it gained.** `internal/room` went from 8,897 lines to about 8,700, where the review had hoped for 1,000 fewer. The lists were a small part of it. Most of `joining` is rules that the manual promises, and one record does not shorten those.
+**What it costs.** Each group was first a map from identity to turn. That had to be sorted for a snapshot and searched for each eviction, so the groups are now linked lists.
+These are in ms, for three alternating runs on a busy machine, of the generator's meeting after 3,000 steps and of one that 25,000 people have timed out of:
+
+| | Collections | One record |
+| --- | --- | --- |
+| Replay the first | 12.8, 12.2, 18.6 | 11.1, 10.8, 14.8 |
+| Load its snapshot | 1.0, 0.8, 1.1 | 1.4, 1.3, 1.8 |
+| Load the second's snapshot | 5.0, 4.1, 5.4 | 17, 29, 18 |
+| Write that snapshot | 3.3, 3.4, 3.5 | 6.5, 9.3, 7.1 |
+| A join and a leave there | 0.23, 0.23, 0.37 | 0.02, 0.03, 0.02 |
+
+So a join no longer searches lists, and a load must build the index. A standby has done that before a takeover.
+
+**What it gained in size** was 179 lines, where the review had hoped for 1,000. Copying a pass saved 20 more, and holding a move in one type 25. The lists were a small part of `joining`.
+Most of it is rules that the manual promises, and one record does not shorten those. `internal/room` is still larger than at b198e301, by features that have come since.

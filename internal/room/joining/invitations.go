@@ -86,8 +86,8 @@ func answers(last, asked *logpb.Invitation) bool {
 
 // checkInvitation refuses a pass that an identity's invitation, which may be nil, does not admit.
 func checkInvitation(invitation *logpb.Invitation, pass uint64) *signalpb.Error {
-	switch fate := invitation.GetFate(); {
-	case admits(invitation) && passIDOf(invitation) == pass: //mutant:invitation
+	switch fate, letsIn := invitation.GetFate(), admits(invitation) && passIDOf(invitation) == pass; {
+	case letsIn: //mutant:invitation
 		return nil
 	case fate == logpb.Invitation_FATE_USED, fate == logpb.Invitation_FATE_OVERTAKEN:
 		return JoinedElsewhere()
