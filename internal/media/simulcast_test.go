@@ -157,6 +157,25 @@ func TestAfterACrashAViewerReachesALateLayerAndIsShownNoInstantTwice(t *testing.
 	}
 }
 
+// A pacer's first burst has the small keyframe, and the large one ends with its second.
+func TestAfterACrashAViewerWaitsForNoSecondBurst(t *testing.T) {
+	c, viewer := crashedSimulcast(t, signalpb.Source_SOURCE_CAMERA, []int{1, 2, 6})
+	frames := c.shoot()
+	c.send(frames[0]...)
+	c.send(frames[2][:3]...)
+	c.wait(10 * ms)
+	c.wait(10 * ms)
+	if shots := c.shots(viewer); len(shots) != 1 || shots[0].layer != 0 {
+		t.Fatalf("20 ms after the first burst she has had %v", shots)
+	}
+	c.wait(24 * ms)
+	c.send(frames[2][3:]...)
+	c.run(1500 * ms)
+	if shots := c.shots(viewer); shots[len(shots)-1].layer != 2 {
+		t.Errorf("she has not reached her own layer: %v", shots)
+	}
+}
+
 func TestNoViewerStartsOnAKeyframeWhoseInstantACutOffOwnerHasShown(t *testing.T) {
 	s := newStudio(t)
 	viewer, c := s.join(0), s.simulcast(signalpb.Source_SOURCE_CAMERA, 1, 6)

@@ -13,6 +13,8 @@ const (
 	sameInstant = 15 * time.Millisecond
 	// maxLayerLag is the most by which a publisher's pacer has been seen to leave one layer behind another.
 	maxLayerLag = 150 * time.Millisecond
+	// A publisher's burst is over once she has been silent for burstEnd. Her pacer then waits for some 40 ms.
+	burstEnd = 5 * time.Millisecond
 )
 
 // entry returns the keyframe at which the slot should start now, if there is one, and asks for those that it lacks.
@@ -34,8 +36,9 @@ func (s *slot) entry(want, current *layer, now time.Duration) (*layer, *Packet) 
 		if key == nil || wholeOnly && !l.keyframeIsWhole() {
 			continue
 		}
-		// Another layer's keyframe that has only just come may be the first of a set.
-		if l == want || l == current || takesAnyLayer && now-l.keyArrived >= keyframeLive {
+		// Another layer's keyframe that has only just come may be the first of a set. If the pacer has paused, the rest are a burst away.
+		worthNoWait := now-l.keyArrived >= keyframeLive || wholeOnly && now-t.heard >= burstEnd
+		if l == want || l == current || takesAnyLayer && worthNoWait {
 			return l, key
 		}
 	}
