@@ -1,3 +1,71 @@
-# Parity
+# Parity, and the slowest people after a crash
 
-In `mixed-storm` the tail of the gap is the wait for retransmissions, at 220 ms from the worker. Distant people who lose packets now get ULPFEC with cameras, and send it.
+## The problem
+
+`mixed-storm` had a gap p99 of about 700 ms, for a target of 500. A fifth of its people are 220 ms away and lose 0.5% each way, so its p99 is their p95.
+One of them gets about 250 packets a second. By arithmetic, half are waiting for a retransmission at any crash, on one leg or the other, and a quarter lose a packet of their first keyframes. Either adds a round trip to the gap.
+
+## The floors
+
+Times are in ms. A gap runs from the last frame, through the verdict and the claim, to the first keyframe.
+
+| Group | Round trip | Half a frame, twice | Verdict and claim | Video's floor | Audio's floor |
+| --- | --- | --- | --- | --- | --- |
+| Near | 80 | 33 | 70 | 185 | 160 to 175 |
+| Wi-Fi | 60 to 76 | 33 | 70 | 170, and up to 80 for an outage | 145 to 170, and the same |
+| Far | 220 | 33 | 70 | 325 | 305 to 325 |
+
+A person has three tiles, which adds about 25, and a pacer's second burst adds 44. **The far people's audio is at its floor, which lies on the target of 320.** Only an earlier verdict would lower it.
+A freeze is a wait of over 183 ms, so nearly every tile that a pause hits freezes once. For `mixed-storm` that alone is more than the target of 4,000.
+
+## The design
+
+Both legs use ULPFEC (RFC 5109) in RED, as browsers do.
+
+| Question | Choice | Why not otherwise |
+| --- | --- | --- |
+| Which indexes | The next of the slot's own stream, between frames | libwebrtc gives no retransmitted packet to its FEC decoder, so RTX cannot carry parity. Only Chromium takes FlexFEC |
+| Who | Somebody over 150 ms away with a loss in the last 20 s. After a crash, any lossy viewer for her first keyframe | It costs a tenth of the bytes, and a near retransmission freezes nothing |
+| How much | A packet after four frames or ten packets | A longer wait is itself a freeze. One for each frame doubles a small tile |
+| From what | The bytes as they are sent, XORed into the slot's group | Building packets again from the cache needs no state, but their padding depends on when they left |
+| The uplink | Browsers' own, which the SDK offers only when it is distant | They spend 15% on it at any loss |
+| Bursts | Nothing | An outage takes whole frames, which one XOR cannot bring back, and those people are near |
+| Screens | Nothing | A page has more packets than a receiver keeps for parity |
+
+A successor now takes the round trip from the standby's checks, where it assumed 100 ms at most, and the viewer's losses from the log.
+
+A model that had not written the design reviewed it, and these came of that. A publisher's lost parity is a hole that nobody fills, so the worker closes any hole between two frames that follow each other.
+Parity stops when half of a block of indexes is gone, so that a store outage rolls no slot much sooner. It also stops behind a queue, and under shedding. A slot keeps 48 segments, where it kept 24.
+
+## What each change gains
+
+In virtual time, a viewer who is 220 ms away and loses 0.5% had 17 to 36 freezes in 20 s without parity (20 seeds), and 0 to 8 with it (250 seeds).
+
+The next table has 230 near people as in `real-storm`, and six pauses a run. Cells are p50 / p99, with the time until the claim in brackets, since that differs by run.
+
+| | Gap | Freezes |
+| --- | --- | --- |
+| No parity for the first keyframe | 243 / 346 | 2,995 |
+| With it | 235 / 345 (71); 243 / 367 (71) | 3,049; 3,342 |
+| **Also a smaller keyframe once the publisher's burst is over** | 211 / 321 (64) | 2,686 |
+| A smaller keyframe with no wait at all | 205 / 377 (63); 231 / 575 (70) | 2,626; 3,130 |
+| *Not kept:* lossy viewers resume with no keyframe | 223 / 470 (66) | 1,706 |
+| *Not kept:* near publishers send parity with keyframes | 248 / 592 | 2,877 |
+
+In the runs with 575 and 592, every room needed an ICE restart at one pause, 5 s after the last. That was not traced, and spoils their p99.
+
+**The first keyframe's parity shows no gain for near people,** whose tail is mostly a loss from before the crash. **The smaller keyframe gains about 20 ms,** but who takes it has the smaller picture for about a second.
+Resuming with no keyframe nearly halves the freezes, and still costs the p99, [as before](fetching.md#fetch-or-keyframe).
+
+## Real browsers
+
+`sdk/js/test/parity.measure.ts` has Chromium and Firefox watch each other at 360p, 220 ms away, with 1% lost each way. Each row is one call, and cells are Chromium / Firefox as the viewer.
+
+| | Freezes | Frames a second | Delay, ms | Parity's share, down; up |
+| --- | --- | --- | --- | --- |
+| No parity, 45 s | 0 / 2 | 28.4 / 26.7 | 464 / 455 | |
+| Downlink, 45 s | 1 / 1 | 29.0 / 29.0 | 459 / 450 | 10%; 0 |
+| Both legs, 30 s, on crowded cores | 0 / 0 | 29.5 / 26.6 | 464 / 453 | 10%; 15% |
+
+No picture was spoilt. **Between crashes, browsers gain far less than the simulator shows.** They hide a retransmission behind a buffer of a round trip, and keep that buffer with parity too. Their temporal layers also let most losses cost one frame.
+Both send parity that the worker can use. It brought back 23 of their 66 lost packets, probably because they protect only the base layer. The Go client protects every frame.

@@ -12,6 +12,7 @@ import (
 	"github.com/pion/rtp"
 
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/media/linktest"
 	"github.com/lanternwork/lantern/internal/media/parity"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -164,6 +165,47 @@ func TestALossyViewersFirstKeyframeAfterACrashHasParity(t *testing.T) {
 			t.Errorf("lossy: %v, and %d parity packets", lossy, got)
 		}
 	}
+}
+
+// unwrap takes RED off a packet, and returns the one that it brings back, if any. Parity leaves no payload.
+func (s *inbound) unwrap(packet *rtp.Packet, plain []byte) *rtp.Packet {
+	at, mends := index.Extend(s.highest, packet.SequenceNumber), isParity(packet)
+	s.parity.SequenceID, packet.Payload = sequenceID, packet.Payload[1:]
+	if !mends {
+		s.parity.Keep(at, plain, plain[packet.Header.MarshalSize():])
+		return nil
+	}
+	lost, _ := s.parity.Recover(at, packet.Payload)
+	packet.Payload = nil
+	if lost == nil {
+		return nil
+	}
+	return lost.Clone()
+}
+
+// Without parity they freeze about 30 times.
+func TestADistantLossyViewerSeldomWaitsForARetransmission(t *testing.T) {
+	linktest.EachSeed(t, seeds, func(t *testing.T, seed uint64) {
+		c, v := meeting(seed, 0, seed%2 == 0)
+		takesParity(v.logged.Credentials.Transport)
+		v.up.Delay, v.down.Delay, v.down.InOrder, v.down.Loss = 110*ms, 110*ms, true, 0.005
+		v.member.MeasureRoundTrip(220 * ms)
+		c.run(5 * time.Second)
+		c.handOff(true)
+		c.run(2 * time.Second)
+		freezes := 0
+		for range 100 {
+			c.run(200 * ms)
+			for _, tile := range v.tiles() {
+				if tile.thawed != 0 {
+					freezes++
+				}
+			}
+		}
+		if freezes > 12 {
+			t.Errorf("her tiles froze %d times in 20 s", freezes)
+		}
+	})
 }
 
 // protector is a camera that follows every frame of two packets with parity.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/media/parity"
 )
 
 // deadline is how long after capture a frame is still usable.
@@ -39,6 +40,7 @@ type viewer struct {
 type inbound struct {
 	highest   uint64
 	losses    feedback.Losses
+	parity    parity.Decoder
 	reception [2]feedback.Reception // media and RTX
 	waiting   map[uint64]*rtp.Packet
 	next      uint64 // what the decoder needs next
@@ -91,8 +93,8 @@ func (p *peer) receive(datagram []byte) {
 		}
 		return
 	}
-	packet := new(rtp.Packet)
-	must(0, packet.Unmarshal(must(p.open.DecryptRTP(nil, datagram, nil))))
+	packet, plain := new(rtp.Packet), must(p.open.DecryptRTP(nil, datagram, nil))
+	must(0, packet.Unmarshal(plain))
 	if p.dropsUnnamed && p.slotOf(packet.SSRC) == nil {
 		return
 	}
@@ -114,7 +116,16 @@ func (p *peer) receive(datagram []byte) {
 		return
 	case packet.PayloadType == vp8RTX:
 		sequence, packet.Payload = binary.BigEndian.Uint16(packet.Payload), packet.Payload[2:]
+	case packet.PayloadType == videoRED:
+		if lost := s.unwrap(packet, plain); lost != nil {
+			p.take(s, lost.SequenceNumber, lost)
+		}
 	}
+	p.take(s, sequence, packet)
+}
+
+// take gives a video packet to a slot's decoder.
+func (p *peer) take(s *inbound, sequence uint16, packet *rtp.Packet) {
 	at := index.Extend(s.highest, sequence)
 	s.highest = max(s.highest, at)
 	s.losses.Observe(at, p.now)

@@ -30,3 +30,5 @@ It and `TestNoViewerStartsOnAKeyframeWhoseInstantACutOffOwnerHasShown` each fail
 
 **Left.** The last row goes by time, since a page cannot steer its pacer. So a browser's keyframe that is split within that margin could still repeat an instant, if the old owner's frame also reaches the viewer before any news of the new epoch. We have not seen that.
 An ordinary change of layers, with no crash, can show one instant in both sizes, as it always could.
+
+Since [parity](../parity.md), her wait for her own layer ends once the publisher has been silent for 5 ms.
