@@ -2336,6 +2336,10 @@ components:
           description: Counts the transport's video slots from 0, then its audio slots, and then any added slots.
           format: int64
           type: integer
+        thumbnail:
+          description: 'With layer 0, if not 0: a picture whose longer side has this many pixels is enough.'
+          format: int64
+          type: integer
         track:
           description: 0 clears the slot.
           format: int64

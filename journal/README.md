@@ -150,6 +150,7 @@ These are the decisions that the rest builds on, in the order in which to read t
 - [The cost of a forwarded packet](data-plane.md)
 - [The media plane as a package](media-plane.md)
 - [Taking the codecs out of the forwarder](codec-formats.md)
+- [VP9, AV1 and thumbnails](codecs.md)
 - [How near a packet's cost is to its roofline](packet-cost.md)
 - [All of a worker's cores, through one port](all-cores.md)
 - [One viewer's change of layer](layer-changes.md)

@@ -3475,7 +3475,9 @@ type Subscription struct {
 	// 0 clears the slot.
 	Track uint32 `protobuf:"varint,2,opt,name=track,proto3" json:"track,omitempty"`
 	// The highest layer wanted. The worker may send a lower one.
-	Layer         uint32 `protobuf:"varint,3,opt,name=layer,proto3" json:"layer,omitempty"`
+	Layer uint32 `protobuf:"varint,3,opt,name=layer,proto3" json:"layer,omitempty"`
+	// With layer 0, if not 0: a picture whose longer side has this many pixels is enough.
+	Thumbnail     uint32 `protobuf:"varint,4,opt,name=thumbnail,proto3" json:"thumbnail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3527,6 +3529,13 @@ func (x *Subscription) GetTrack() uint32 {
 func (x *Subscription) GetLayer() uint32 {
 	if x != nil {
 		return x.Layer
+	}
+	return 0
+}
+
+func (x *Subscription) GetThumbnail() uint32 {
+	if x != nil {
+		return x.Thumbnail
 	}
 	return 0
 }
@@ -4563,11 +4572,12 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x05track\x18\x01 \x01(\rR\x05track\"2\n" +
 	"\x04Mute\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\rR\x05track\x12\x14\n" +
-	"\x05muted\x18\x02 \x01(\bR\x05muted\"N\n" +
+	"\x05muted\x18\x02 \x01(\bR\x05muted\"l\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x14\n" +
 	"\x05track\x18\x02 \x01(\rR\x05track\x12\x14\n" +
-	"\x05layer\x18\x03 \x01(\rR\x05layer\"M\n" +
+	"\x05layer\x18\x03 \x01(\rR\x05layer\x12\x1c\n" +
+	"\tthumbnail\x18\x04 \x01(\rR\tthumbnail\"M\n" +
 	"\tGrowSlots\x12\x1f\n" +
 	"\vvideo_slots\x18\x01 \x01(\rR\n" +
 	"videoSlots\x12\x1f\n" +

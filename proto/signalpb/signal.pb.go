@@ -2334,7 +2334,9 @@ type Demand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Track uint32                 `protobuf:"varint,1,opt,name=track,proto3" json:"track,omitempty"`
 	// Bit n stands for layer n.
-	Layers        uint32 `protobuf:"varint,2,opt,name=layers,proto3" json:"layers,omitempty"`
+	Layers uint32 `protobuf:"varint,2,opt,name=layers,proto3" json:"layers,omitempty"`
+	// If not 0, every viewer has asked for a thumbnail, and this is the largest. Layer 0 need be no larger.
+	Thumbnail     uint32 `protobuf:"varint,3,opt,name=thumbnail,proto3" json:"thumbnail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2379,6 +2381,13 @@ func (x *Demand) GetTrack() uint32 {
 func (x *Demand) GetLayers() uint32 {
 	if x != nil {
 		return x.Layers
+	}
+	return 0
+}
+
+func (x *Demand) GetThumbnail() uint32 {
+	if x != nil {
+		return x.Thumbnail
 	}
 	return 0
 }
@@ -3070,10 +3079,11 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x06tracks\x18\x01 \x03(\rR\x06tracks\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x18\n" +
 	"\aloudest\x18\x03 \x01(\rR\aloudest\x12\x17\n" +
-	"\x06levels\x18\xd8\x04 \x03(\rR\x06levels\"6\n" +
+	"\x06levels\x18\xd8\x04 \x03(\rR\x06levels\"T\n" +
 	"\x06Demand\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\rR\x05track\x12\x16\n" +
-	"\x06layers\x18\x02 \x01(\rR\x06layers\"9\n" +
+	"\x06layers\x18\x02 \x01(\rR\x06layers\x12\x1c\n" +
+	"\tthumbnail\x18\x03 \x01(\rR\tthumbnail\"9\n" +
 	"\bPlayable\x12-\n" +
 	"\x06codecs\x18\x01 \x03(\x0e2\x15.lantern.signal.CodecR\x06codecs\" \n" +
 	"\x06Paused\x12\x16\n" +

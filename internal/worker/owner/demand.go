@@ -3,6 +3,7 @@ package owner
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -23,16 +24,41 @@ type demand struct {
 	layers uint32
 	// needed is when each layer, or one above it, was last watched.
 	needed [room.MaxLayers]time.Duration
+	// side is the longer side that the lowest layer needs, or fullSide, and sideNeeded when it last needed all of that.
+	side       uint32
+	sideNeeded time.Duration
+}
+
+// fullSide stands for the size that the publisher has announced.
+const fullSide = math.MaxUint32
+
+// wish is what a track's viewers need between them. It is zero if there are none.
+type wish struct{ layers, side uint32 }
+
+func (w wish) with(other wish) wish {
+	return wish{max(w.layers, other.layers), max(w.side, other.side)}
 }
 
 func newDemand(track *signalpb.Track, now time.Duration) *demand {
-	d := &demand{track: track, layers: uint32(len(track.Layers))}
+	d := &demand{track: track, layers: uint32(len(track.Layers)), side: fullSide, sideNeeded: now}
 	d.need(d.layers, now)
 	return d
 }
 
-func (d *demand) layersFor(sub *signalpb.Subscription) uint32 {
-	return min(sub.Layer, uint32(len(d.track.Layers))-1) + 1
+func (d *demand) wishOf(sub *signalpb.Subscription) wish {
+	if sub.Layer == 0 && sub.Thumbnail != 0 {
+		return wish{1, sub.Thumbnail}
+	}
+	return wish{min(sub.Layer, uint32(len(d.track.Layers))-1) + 1, fullSide}
+}
+
+// sideFor returns the side to ask for while viewers need some. It grows at once, and shrinks after a linger, as layers do.
+func (d *demand) sideFor(side uint32, now time.Duration) uint32 {
+	if side >= d.side || now-d.sideNeeded > demandLinger {
+		d.sideNeeded = now
+		return side
+	}
+	return d.side
 }
 
 // need notes that some of the lowest layers are watched.
@@ -69,15 +95,17 @@ func (all *demands) add(track *signalpb.Track) {
 func (all *demands) restore() {
 	watched := all.watched()
 	for id, d := range all.byTrack {
-		*d = demand{track: d.track, layers: max(watched[id], 1)}
+		*d = demand{track: d.track, layers: max(watched[id].layers, 1), side: cmp.Or(watched[id].side, fullSide), sideNeeded: all.clock()}
 		d.need(d.layers, all.clock())
 	}
 }
 
 func (all *demands) message(d *demand) *clusterpb.FromWorker {
-	return all.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Demand{
-		Demand: &signalpb.Demand{Track: d.track.Id, Layers: 1<<all.allowed(d) - 1},
-	}})
+	m := &signalpb.Demand{Track: d.track.Id, Layers: 1<<all.allowed(d) - 1}
+	if d.side != fullSide {
+		m.Thumbnail = d.side
+	}
+	return all.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Demand{Demand: m}})
 }
 
 func (all *demands) allowed(d *demand) uint32 { return min(d.layers, cmp.Or(all.ceiling, d.layers)) }
@@ -102,46 +130,52 @@ func (all *demands) tell(s *Session) {
 	}
 }
 
-func (all *demands) set(d *demand, layers uint32) {
-	if d.layers != layers {
-		d.layers = layers
+func (all *demands) set(d *demand, to wish) {
+	if to != (wish{d.layers, d.side}) {
+		d.layers, d.side = to.layers, to.side
 		all.people[d.track.Participant].tell(all.message(d))
 	}
 }
 
 func (all *demands) raise(sub *signalpb.Subscription) {
 	if d := all.byTrack[sub.Track]; d != nil {
-		d.need(d.layersFor(sub), all.clock())
-		all.set(d, max(d.layers, d.layersFor(sub)))
+		wished := d.wishOf(sub)
+		d.need(wished.layers, all.clock())
+		if wished.side >= d.side {
+			d.sideNeeded = all.clock()
+		}
+		all.set(d, wished.with(wish{d.layers, d.side}))
 	}
 }
 
 func (all *demands) lower(now time.Duration) {
 	watched, up := all.watched(), all.storeUp()
 	for id, d := range all.byTrack {
-		d.need(max(watched[id], 1), now)
+		d.need(max(watched[id].layers, 1), now)
+		side := cmp.Or(watched[id].side, d.side) // Nobody gains by a change while nobody watches.
 		if !up {
 			// The state runs ahead of the log, and slots follow only what is committed.
 			d.need(d.layers, now)
+			side = max(side, d.side)
 		}
 		layers := uint32(len(d.track.Layers))
 		for now-d.needed[layers-1] > demandLinger {
 			layers--
 		}
-		all.set(d, layers)
+		all.set(d, wish{layers, d.sideFor(side, now)})
 	}
 }
 
-// watched returns how many of each track's layers its viewers need.
-func (all *demands) watched() map[uint32]uint32 {
+// watched returns what each track's viewers need.
+func (all *demands) watched() map[uint32]wish {
 	if len(all.byTrack) == 0 {
 		return nil
 	}
-	watched := make(map[uint32]uint32, len(all.byTrack))
+	watched := make(map[uint32]wish, len(all.byTrack))
 	for id := range all.people {
 		for _, sub := range all.state.Member(id).GetSubscriptions() {
 			if d := all.byTrack[sub.Track]; d != nil {
-				watched[sub.Track] = max(watched[sub.Track], d.layersFor(sub))
+				watched[sub.Track] = watched[sub.Track].with(d.wishOf(sub))
 			}
 		}
 	}

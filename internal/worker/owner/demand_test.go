@@ -54,7 +54,10 @@ func (w *watcher) propose(change *signalpb.Change) *logpb.Entry {
 
 // watch proposes a subscription, which commits unless the store is down.
 func (w *watcher) watch(layer uint32) {
-	sub := &signalpb.Subscription{Track: w.track.Id, Layer: layer}
+	w.subscribe(&signalpb.Subscription{Track: w.track.Id, Layer: layer})
+}
+
+func (w *watcher) subscribe(sub *signalpb.Subscription) {
 	w.propose(&signalpb.Change{Kind: &signalpb.Change_Subscribe{Subscribe: sub}})
 	if !w.down {
 		w.raise(sub)
@@ -116,6 +119,24 @@ func TestPublishersAreNotAskedForLayersThatAreShed(t *testing.T) {
 		w.keeps(2, time.Second)
 		if mask := w.message(w.byTrack[w.track.Id]).GetMessage().GetDemand().GetLayers(); mask != c.mask {
 			t.Errorf("under a ceiling of %d, layers %b are asked for", c.ceiling, mask)
+		}
+	}
+}
+
+func TestAThumbnailGrowsAtOnceAndShrinksAfterALinger(t *testing.T) {
+	w := newWatcher(t)
+	for _, step := range []struct{ layer, thumbnail, atOnce, later uint32 }{
+		{0, 240, 0, 240}, {0, 160, 240, 160}, {0, 240, 240, 240}, {1, 160, 0, 0}, {0, 160, 0, 160}, {0, 0, 0, 0},
+	} {
+		asked := func(after time.Duration) uint32 {
+			for end := w.now + after; w.now < end; w.now += time.Second {
+				w.lower(w.now)
+			}
+			return w.message(w.byTrack[w.track.Id]).GetMessage().GetDemand().GetThumbnail()
+		}
+		w.subscribe(&signalpb.Subscription{Track: w.track.Id, Layer: step.layer, Thumbnail: step.thumbnail})
+		if atOnce, later := asked(0), asked(2*demandLinger); atOnce != step.atOnce || later != step.later {
+			t.Errorf("after %+v, the publisher is asked for %d, and later for %d", step, atOnce, later)
 		}
 	}
 }

@@ -387,6 +387,7 @@ export class Call {
     else if (kind === "guests") this.presence.setGuests(value.guests);
     else if (kind === "qualities") this.#setQualities(value);
     else if (kind === "demand") this.publisher.demand(value);
+    else if (kind === "playable") this.publisher.playable(value);
     else if (kind === "lossy") this.emit("lossy", messageOf(value.from, value));
     else if (kind === "waitingRoom") this.emit("waitingRoom");
   }

@@ -9,6 +9,8 @@ export interface Size {
 export interface Encoding extends Layer {
   readonly rid: string;
   readonly scale: number;
+  /** The most frames a second, if that is less than the source has. */
+  readonly framerate?: number;
 }
 
 /** Plans what to send for a source of the given size, smallest layer first. */
@@ -27,9 +29,13 @@ export function planLayers(source: Source, { width, height }: Size, contentHint 
     scale,
     width: Math.floor(width / scale),
     height: Math.floor(height / scale),
-    // 150 kbit/s at 180p, 470 at 360p and 1,500 at 720p.
-    bitrate: Math.min(4000, Math.round(15 * (area / scale ** 2 / (320 * 180)) ** 0.83) * 10 || 10) * 1000,
+    bitrate: cameraBitrate(area / scale ** 2),
   }));
+}
+
+/** VP8's: 150 kbit/s at 180p, 470 at 360p and 1,500 at 720p. */
+function cameraBitrate(area: number): number {
+  return Math.min(4000, Math.round(15 * (area / (320 * 180)) ** 0.83) * 10 || 10) * 1000;
 }
 
 // The next layer up costs three times the bits, so a little stretching is a good trade.
@@ -59,6 +65,41 @@ export function pickLayer(layers: readonly Layer[], box: Size): number {
     ({ width, height }) => width * maxStretch >= box.width && height * maxStretch >= box.height,
   );
   return index < 0 ? layers.length - 1 : index;
+}
+
+/** The longer sides at which a viewer can ask for the lowest layer. They count as layers -3 to -1. */
+const thumbnailSides = [160, 240, 320];
+
+/** Is `pickLayer`, but goes on below 0 if the box is too small for the lowest of several layers. */
+export function pickLayerOrThumbnail(layers: readonly Layer[], box: Size): number {
+  const [lowest] = layers;
+  if (!lowest || layers.length === 1) return pickLayer(layers, box);
+  const needed = Math.max(box.width / lowest.width, box.height / lowest.height) * longSide(lowest);
+  const index = thumbnailSides.findIndex((side) => side < longSide(lowest) && side * maxStretch >= needed);
+  return index < 0 ? pickLayer(layers, box) : index - thumbnailSides.length;
+}
+
+/** Puts a layer or a thumbnail as a Subscription has it. */
+export function wireLayer(layer: number): { layer: number; thumbnail?: number } {
+  return layer < 0 ? { layer: 0, thumbnail: thumbnailSides.at(layer) } : { layer };
+}
+
+// Half the frames take about two thirds of the bits. Browsers send no layer at under 30 kbit/s.
+const [thumbnailFramerate, thumbnailShare, leastBitrate] = [15, 0.68, 30_000];
+
+/** Makes the lowest of several layers no larger than a side, unless that is 0, and halves its frame rate if it is a thumbnail. */
+export function shrinkLowest([lowest, ...others]: readonly Encoding[], side: number): Encoding[] {
+  if (!lowest) return [];
+  const shrink = Math.max(longSide(lowest) / Math.max(side || Infinity, ...thumbnailSides.slice(0, 1)), 1);
+  const [width, height] = [lowest.width / shrink, lowest.height / shrink];
+  if (!others.length || Math.max(width, height) > Math.max(...thumbnailSides)) return [lowest, ...others];
+  const share =
+    (thumbnailShare * cameraBitrate(width * height)) / cameraBitrate(lowest.width * lowest.height);
+  const bitrate = Math.max(Math.round(lowest.bitrate * share), leastBitrate);
+  return [
+    { ...lowest, width, height, scale: lowest.scale * shrink, bitrate, framerate: thumbnailFramerate },
+    ...others,
+  ];
 }
 
 /**

@@ -5,7 +5,7 @@ import type { Encoding } from "./layers.js";
 export interface SendLimits {
   /**
    * In bits a second, for all of a camera's layers together: 30,000 to 10,000,000 for video, and 6,000 to 256,000 for audio.
-   * The default is 2,120,000 for a 720p camera, 1,000,000 for a screen, 48,000 for a microphone and 128,000 for a screen's sound.
+   * In VP8 the default is 2,120,000 for a 720p camera, 1,000,000 for a screen, 48,000 for a microphone and 128,000 for a screen's sound.
    */
   maxBitrate?: number;
   /** In frames a second, from 1 to 60, and only for video. The default is the track's own rate. */

@@ -1,3 +1,4 @@
+import { matches } from "./codecs.js";
 import { LanternError } from "./errors.js";
 import { accessConfiguration, frameAccess } from "./gate/access.js";
 import type { KeyframeRequest, Valve } from "./gate/valve.js";
@@ -6,7 +7,6 @@ import type { Route } from "./gen/signalpb/signal_pb.js";
 import type { Encoding } from "./layers.js";
 import {
   askForStereo,
-  isCommonH264,
   type RemoteIce,
   readTransport,
   type SlotCounts,
@@ -68,18 +68,6 @@ export async function draft(slots: SlotCounts): Promise<Blueprint> {
   }
 }
 
-function matches(
-  { mimeType, sdpFmtpLine = "" }: RTCRtpCodec,
-  codec: Codec | "red" | "rtx" | "ulpfec",
-): boolean {
-  return mimeType.toLowerCase().endsWith(`/${codec}`) && (codec !== "h264" || isCommonH264(sdpFmtpLine));
-}
-
-export function supports(side: typeof RTCRtpSender | typeof RTCRtpReceiver, codec: Codec): boolean {
-  const known = side.getCapabilities(codec === "opus" ? "audio" : "video")?.codecs ?? [];
-  return known.some((each) => matches(each, codec));
-}
-
 function add(
   connection: RTCPeerConnection,
   codecs: Codec[],
@@ -109,7 +97,9 @@ function addSlots(
 }
 
 function addSlot(connection: RTCPeerConnection, kind: SlotKind): RTCRtpTransceiver {
-  return add(connection, kind === SlotKind.VIDEO ? ["vp8", "h264"] : ["opus"], { direction: "recvonly" });
+  return add(connection, kind === SlotKind.VIDEO ? ["vp8", "h264", "vp9", "av1"] : ["opus"], {
+    direction: "recvonly",
+  });
 }
 
 /** Peer is one RTCPeerConnection. It negotiates with itself, and outlives any number of workers. */
@@ -191,7 +181,7 @@ export class Peer {
    */
   addSender(
     mid: number,
-    codec: Codec,
+    codecs: Codec[],
     layers: readonly Encoding[],
     stereo: boolean,
     needsKeyframe: KeyframeRequest,
@@ -204,7 +194,7 @@ export class Peer {
     const sendEncodings = layers.map(({ rid, scale, bitrate }) => ({
       maxBitrate: bitrate,
       ...(rid && { rid }),
-      ...(codec !== "opus" && { scaleResolutionDownBy: scale }),
+      ...(!codecs.includes("opus") && { scaleResolutionDownBy: scale }),
     }));
     // On an earlier connection, added slots may have had the MIDs before this one.
     this.#addSlots(mid - this.mids);
@@ -212,7 +202,7 @@ export class Peer {
     this.mids = mid + 1;
     return this.#enqueue(async () => {
       await this.#skipMids(unused);
-      const transceiver = add(this.connection, [codec], { direction: "sendonly", sendEncodings }, parity);
+      const transceiver = add(this.connection, codecs, { direction: "sendonly", sendEncodings }, parity);
       // Taking a track away waits for negotiations, and Firefox disables one late, on another thread.
       const valve = this.listener.valve(transceiver.sender, needsKeyframe);
       await this.steering.exchange();

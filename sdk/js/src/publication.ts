@@ -1,7 +1,8 @@
 import { checkLiveTrack, checkType } from "./arguments.js";
+import { CodecChoice, hasCodec, ratesFor, setCodec } from "./codecs.js";
 import { backOff, LanternError } from "./errors.js";
 import { Encryption, type Event, type Track } from "./gen/signalpb/room_pb.js";
-import { type Encoding, fitLayers, outgrows, planLayers } from "./layers.js";
+import { type Encoding, fitLayers, outgrows, planLayers, shrinkLowest } from "./layers.js";
 import { checkLimits, limitLayers, type SendLimits } from "./limits.js";
 import type { Peer } from "./peer.js";
 import { mayStandStill } from "./repeater.js";
@@ -76,6 +77,7 @@ export class Outlet implements Publication {
   muted: boolean;
   stopped = false;
   mid = 0;
+  readonly codec: CodecChoice;
   /** Settles when the room has first accepted or refused the track. */
   announced: Promise<void> = Promise.resolve();
   /** What the room was told, and what suits the present track. If that is more, the track is being replaced. */
@@ -94,6 +96,7 @@ export class Outlet implements Publication {
   /** Those who wait for the next session, or for the publication's end. */
   #awaitingSession: (() => void)[] = [];
   #demand = allLayers;
+  #thumbnail = 0;
   #mutedInRoom = false;
   #telling: Promise<void> = Promise.resolve();
   #tuning: Promise<void> = Promise.resolve();
@@ -105,10 +108,11 @@ export class Outlet implements Publication {
   constructor(
     public track: MediaStreamTrack,
     readonly source: Source,
-    readonly codec: Codec,
+    codec: Codec,
     private limits: SendLimits,
     private readonly owner: OutletOwner,
   ) {
+    this.codec = new CodecChoice(codec, source, () => this.#tune());
     // A track reports no size until its first frame, and the layers are only a guide to viewers.
     const { width, height } = track.getSettings();
     const size = width && height ? { width, height } : { width: 640, height: 360 };
@@ -122,6 +126,7 @@ export class Outlet implements Publication {
   /** Asks a session's room to accept the track. Nothing is sent before it has. */
   announce(session: Session, mid: number): Promise<void> {
     [this.#session, this.mid, this.#demand, this.#asked] = [session, mid, allLayers, 0n];
+    this.#thumbnail = 0;
     if (this.#outgrown) this.#layers = this.#sending;
     this.#wakeWaiters();
     return this.#tell();
@@ -158,10 +163,11 @@ export class Outlet implements Publication {
   connect(peer: Peer): void {
     this.#link = { peer, mid: this.mid };
     const stereo = this.source === "screen_audio";
+    const codecs = [this.codec.base, ...this.codec.better];
     peer
       .addSender(
         this.mid,
-        this.codec,
+        codecs,
         this.#layers,
         stereo,
         (layers) => this.forceKeyframe(layers),
@@ -244,6 +250,7 @@ export class Outlet implements Publication {
     this.stopped = true;
     this.#link?.peer.shut(this.#link.mid);
     clearInterval(this.#sizeCheck);
+    this.codec.reset();
     this.#letGo();
     this.owner.forget();
     this.#wakeWaiters();
@@ -251,19 +258,19 @@ export class Outlet implements Publication {
     this.#link?.peer.removeSender(this.#link.mid);
   }
 
-  demand(layers: number): void {
-    this.#demand = layers;
+  demand(layers: number, thumbnail: number): void {
+    [this.#demand, this.#thumbnail] = [layers, thumbnail];
     this.#tune();
   }
 
-  /** Follows a crash. Its successor cannot resume H.264. */
+  /** Follows a crash. Its successor cannot resume H.264 or AV1. */
   rescued(): void {
-    if (this.codec === "h264") this.forceKeyframe();
+    if (["h264", "av1"].includes(this.codec.sent)) this.forceKeyframe();
     else this.#link?.peer.valve(this.#link.mid)?.rescued(this.source === "screen");
   }
 
   forceKeyframe(layers: readonly boolean[] = []): void {
-    if (!this.#link || this.codec === "opus") return;
+    if (!this.#link || this.codec.base === "opus") return;
     const { peer, mid } = this.#link;
     const force = (sender: RTCRtpSender) => forceKeyframe(sender, layers);
     if (!this.stopped) peer.adjust(mid, this.source === "screen" ? restart : force).catch(this.#report);
@@ -274,7 +281,7 @@ export class Outlet implements Publication {
     const repeats = mayStandStill(this.track, this.source === "screen");
     const watched = this.source === "camera" || repeats;
     this.#upright = watched ? new Upright(this.track, repeats, () => this.#tune()) : undefined;
-    this.#silence = this.codec === "opus" ? new Silence(this.track, () => this.#tune()) : undefined;
+    this.#silence = this.codec.base === "opus" ? new Silence(this.track, () => this.#tune()) : undefined;
   }
 
   #letGo(): void {
@@ -326,18 +333,22 @@ export class Outlet implements Publication {
   async #switchLayers(sender: RTCRtpSender): Promise<void> {
     const parameters = sender.getParameters();
     const before = JSON.stringify(parameters.encodings);
-    const layers = limitLayers(this.#sending, this.limits.maxBitrate);
+    if (this.codec.better.length) setCodec(parameters, this.codec.sent);
+    const limited = limitLayers(ratesFor(this.codec.sent, this.#sending), this.limits.maxBitrate);
+    const layers = shrinkLowest(limited, this.#thumbnail);
     for (const [index, encoding] of parameters.encodings.entries()) {
       const layer = layers[index];
       if (layer) encoding.maxBitrate = layer.bitrate;
-      if (this.codec === "opus") continue;
+      if (this.codec.base === "opus") continue;
       // The largest layer that is sent also serves those who want a larger one.
       const wanted = index === layers.length - 1 ? this.#demand >> index : this.#demand & (1 << index);
       encoding.active = layer !== undefined && !this.muted && wanted !== 0;
-      encoding.scaleResolutionDownBy = this.#sending[index]?.scale ?? 1;
-      encoding.maxFramerate = this.limits.maxFramerate;
+      encoding.scaleResolutionDownBy = (layer ?? this.#sending[index])?.scale ?? 1;
+      const rates = [this.limits.maxFramerate, layer?.framerate].filter((rate) => rate !== undefined);
+      encoding.maxFramerate = rates.length ? Math.min(...rates) : undefined;
     }
     if (JSON.stringify(parameters.encodings) !== before) await sender.setParameters(parameters);
+    if (this.codec.better.length && !hasCodec(sender)) this.codec.giveUp();
   }
 
   /** What the room has yet to be told. */
@@ -346,14 +357,15 @@ export class Outlet implements Publication {
     if (track && (this.stopped || this.#outgrown)) return { case: "unpublish", value: { track } };
     if (this.stopped) return undefined;
     if (track) return muted === this.#mutedInRoom ? undefined : { case: "mute", value: { track, muted } };
-    const [source, codec] = [wireSources[this.source], wireCodecs[this.codec]];
+    const [source, codec] = [wireSources[this.source], wireCodecs[this.codec.base]];
+    const betterCodecs = this.codec.better.map((better) => wireCodecs[better]);
     // A layer that the limit leaves out is announced all the same, since the limit may rise.
     const limited = limitLayers(this.#layers, this.limits.maxBitrate);
     const layers = this.#layers.map((layer, index) => limited[index] ?? layer);
     const encryption = this.owner.encrypted ? Encryption.SFRAME : Encryption.NONE;
     return {
       case: "publish",
-      value: { source, codec, encryption, mid: String(this.mid), layers, muted },
+      value: { source, codec, betterCodecs, encryption, mid: String(this.mid), layers, muted },
     };
   }
 

@@ -1,18 +1,22 @@
 import { checkChoice, checkLiveTrack, checkOptions } from "./arguments.js";
+import { defaultCodec, supports } from "./codecs.js";
 import { LanternError } from "./errors.js";
 import type { Event } from "./gen/signalpb/room_pb.js";
-import type { Demand } from "./gen/signalpb/signal_pb.js";
+import type { Demand, Playable } from "./gen/signalpb/signal_pb.js";
 import { checkLimits, type SendLimits } from "./limits.js";
-import { type Peer, supports } from "./peer.js";
+import type { Peer } from "./peer.js";
 import { Outlet, type Publication } from "./publication.js";
-import { isAudio, wireSources } from "./roster.js";
+import { isAudio, nameOf, wireCodecs, wireSources } from "./roster.js";
 import type { Session } from "./session.js";
 import type { Codec, Source, VideoCodec } from "./types.js";
 
 export interface PublishOptions extends SendLimits {
   /** The default is `microphone` for an audio track and `camera` for a video track. `screen_audio` is sent in stereo. */
   source?: Source;
-  /** The default is `vp8`, which every browser can play. */
+  /**
+   * `vp9` and `av1` give way to `vp8` for as long as anybody in the room cannot play them.
+   * The default is `vp9` for a camera, and for a screen `av1` where that gains.
+   */
   codec?: VideoCodec;
 }
 
@@ -36,7 +40,7 @@ export class Publisher {
     checkLiveTrack(track);
     checkOptions(options);
     checkChoice("options.source", options.source, Object.keys(wireSources));
-    checkChoice("options.codec", options.codec, ["vp8", "h264"]);
+    checkChoice("options.codec", options.codec, ["vp8", "h264", "vp9", "av1"]);
     const { maxBitrate, maxFramerate } = options;
     const limits = { maxBitrate, maxFramerate };
     checkLimits("options", limits, track.kind);
@@ -46,17 +50,21 @@ export class Publisher {
       throw new LanternError("invalid", `a ${source} cannot send a track of kind ${track.kind}`);
     }
     if (track.readyState === "ended") throw new LanternError("invalid", "the track has ended");
-    const codec = isAudio(source) ? "opus" : (options.codec ?? earlier?.codec ?? "vp8");
-    if (!supports(RTCRtpSender, codec))
-      throw new LanternError("unsupported", `this browser cannot send ${codec}`);
-    if (codec === "h264" && this.encrypted)
-      throw new LanternError("invalid", "H.264 cannot be encrypted end to end; use vp8");
-    if (source === "screen") track.contentHint ||= "detail";
-    if (source === "screen_audio") track.contentHint ||= "music";
-    if (earlier && (earlier.source !== source || earlier.codec !== codec))
+    const asked = isAudio(source) ? "opus" : options.codec;
+    if (!supports(RTCRtpSender, asked ?? "vp8"))
+      throw new LanternError("unsupported", `this browser cannot send ${asked ?? "vp8"}`);
+    if (this.encrypted && (asked === "h264" || asked === "av1"))
       throw new LanternError(
         "invalid",
-        `track is being sent already, as a ${earlier.source} in ${earlier.codec}`,
+        `${asked === "h264" ? "H.264" : "AV1"} cannot be encrypted end to end; use vp8 or vp9`,
+      );
+    if (source === "screen") track.contentHint ||= "detail";
+    if (source === "screen_audio") track.contentHint ||= "music";
+    const codec = asked ?? earlier?.codec.best ?? defaultCodec(source, track.contentHint, this.encrypted);
+    if (earlier && (earlier.source !== source || earlier.codec.best !== codec))
+      throw new LanternError(
+        "invalid",
+        `track is being sent already, as a ${earlier.source} in ${earlier.codec.best}`,
       );
 
     if (earlier && (maxBitrate || maxFramerate)) await earlier.setLimits(limits);
@@ -73,7 +81,10 @@ export class Publisher {
   /** The session is over, and its track ids with it. */
   detached(): void {
     this.#peer = undefined;
-    for (const outlet of this.#outlets) outlet.detach();
+    for (const outlet of this.#outlets) {
+      outlet.detach();
+      outlet.codec.reset();
+    }
   }
 
   /** Publishes everything again for a new participant, whose first connection is yet to come. */
@@ -87,8 +98,13 @@ export class Publisher {
     for (const outlet of this.#outlets) outlet.connect(peer);
   }
 
-  demand({ track, layers }: Demand): void {
-    this.#find(track)?.demand(layers);
+  demand({ track, layers, thumbnail }: Demand): void {
+    this.#find(track)?.demand(layers, thumbnail);
+  }
+
+  playable({ codecs }: Playable): void {
+    const playable = codecs.flatMap((codec) => nameOf(wireCodecs, codec) ?? []);
+    for (const outlet of this.#outlets) outlet.codec.follow(playable);
   }
 
   rescued(): void {

@@ -23,6 +23,8 @@ export const wireCodecs: Record<Codec, wire.Codec> = {
   opus: wire.Codec.OPUS,
   vp8: wire.Codec.VP8,
   h264: wire.Codec.H264,
+  vp9: wire.Codec.VP9,
+  av1: wire.Codec.AV1,
 };
 
 const wireEncryptions = { sframe: wire.Encryption.SFRAME, livekit: wire.Encryption.LIVEKIT };
@@ -35,7 +37,7 @@ const wireReasons: Record<Exclude<LeaveReason, "rejoined">, wire.Leave_Reason> =
   moved: wire.Leave_Reason.MOVED,
 };
 
-function nameOf<Name extends string>(table: Record<Name, number>, value: number): Name | undefined {
+export function nameOf<Name extends string>(table: Record<Name, number>, value: number): Name | undefined {
   return (Object.keys(table) as Name[]).find((name) => table[name] === value);
 }
 

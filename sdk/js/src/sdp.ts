@@ -1,6 +1,7 @@
 // No SDP crosses the network. The worker learns the browser's numbering from a Transport, and the
 // browser gets an answer that is written here from its own offer and the worker's Route.
 import { create } from "@bufbuild/protobuf";
+import { isCommonForm } from "./codecs.js";
 import { type Transport, TransportSchema } from "./gen/signalpb/room_pb.js";
 import type { Route } from "./gen/signalpb/signal_pb.js";
 
@@ -8,11 +9,6 @@ import type { Route } from "./gen/signalpb/signal_pb.js";
 export const talkerSlots = 3;
 
 export type SlotCounts = Pick<Transport, "videoSlots" | "audioSlots">;
-
-/** Constrained Baseline with fragmentation: the one form of H.264 that every endpoint has. */
-export function isCommonH264(fmtp: string): boolean {
-  return /profile-level-id=42e0/i.test(fmtp) && fmtp.includes("packetization-mode=1");
-}
 
 const extensions = {
   midExtension: "urn:ietf:params:rtp-hdrext:sdes:mid",
@@ -43,8 +39,8 @@ export function readTransport(offer: string, { videoSlots, audioSlots }: SlotCou
   const find = (name: string, accept: (fmtp: string) => boolean = () => true) =>
     all.find((format) => format.name === name && accept(format.fmtp))?.type ?? 0;
   const rtx = (type: number) => find("rtx", (fmtp) => fmtp.split(";").includes(`apt=${type}`));
-  const vp8 = find("vp8");
-  const h264 = find("h264", isCommonH264);
+  const video = (name: string) => find(name, (fmtp) => isCommonForm(name, fmtp));
+  const [vp8, h264, vp9, av1] = [video("vp8"), video("h264"), video("vp9"), video("av1")];
   const parity = find("ulpfec");
   // Video has no use for RED but to carry parity.
   const videoRed = (parity && all.find(({ encoding }) => /^red\/90000/i.test(encoding))?.type) ?? 0;
@@ -60,6 +56,10 @@ export function readTransport(offer: string, { videoSlots, audioSlots }: SlotCou
     vp8RtxPayloadType: rtx(vp8),
     h264PayloadType: h264,
     h264RtxPayloadType: rtx(h264),
+    vp9PayloadType: vp9,
+    vp9RtxPayloadType: rtx(vp9),
+    av1PayloadType: av1,
+    av1RtxPayloadType: rtx(av1),
     parityPayloadType: parity,
     videoRedPayloadType: videoRed,
     videoRedRtxPayloadType: rtx(videoRed),
@@ -156,6 +156,10 @@ function answerSection(
     transport.vp8RtxPayloadType,
     transport.h264PayloadType,
     transport.h264RtxPayloadType,
+    transport.vp9PayloadType,
+    transport.vp9RtxPayloadType,
+    transport.av1PayloadType,
+    transport.av1RtxPayloadType,
     transport.parityPayloadType,
     transport.videoRedPayloadType,
     transport.videoRedRtxPayloadType,
@@ -164,6 +168,7 @@ function answerSection(
   const ssrc = route.ssrcs[index];
   // Audio that is asked for again keeps its SRTP index. With a new transport-wide number, that index would protect two packets.
   const sendsAudio = kind === "audio" && ssrc === undefined;
+  const simulcast = /^a=simulcast:send/m.test(section);
   return [
     `m=${kind} 9 UDP/TLS/RTP/SAVPF ${kept.map(({ type }) => type).join(" ")}`,
     ...head,
@@ -183,19 +188,25 @@ function answerSection(
       .map(([field, uri]) => `a=extmap:${transport[field as keyof typeof extensions]} ${uri}`),
     ...kept.flatMap(({ type, encoding, name, fmtp }) => [
       `a=rtpmap:${type} ${encoding}`,
-      ...(name === "opus"
-        ? [`a=fmtp:${type} minptime=10;useinbandfec=1${stereo ? ";stereo=1" : sendsAudio ? ";usedtx=1" : ""}`]
-        : fmtp
-          ? [`a=fmtp:${type} ${fmtp}`]
-          : []),
-      // Chromium then makes a keyframe only on the layer that is asked for, which spares the viewers of the others.
-      ...(name === "vp8" && !fmtp && /^a=simulcast:send/m.test(section)
-        ? [`a=fmtp:${type} x-google-per-layer-pli=1`]
-        : []),
+      ...[name === "opus" ? opusParameters(stereo, sendsAudio) : videoParameters(name, fmtp, simulcast)]
+        .filter(Boolean)
+        .map((all) => `a=fmtp:${type} ${all}`),
       ...(sendsAudio ? [] : feedback(name)).map((what) => `a=rtcp-fb:${type} ${what}`),
     ]),
     ...(ssrc === undefined ? publishing(section) : slot(kind, index, ssrc)),
   ];
+}
+
+/** Returns the format parameters of Opus in an answer. A microphone is asked to send no silence (DTX). */
+function opusParameters(stereo: boolean, sends: boolean): string {
+  return `minptime=10;useinbandfec=1${stereo ? ";stereo=1" : sends ? ";usedtx=1" : ""}`;
+}
+
+/** Returns the format parameters of any other codec in an answer, from those of its offer. */
+function videoParameters(codec: string | undefined, offered: string, simulcast: boolean): string {
+  // Chromium then makes a keyframe only on the layer that is asked for, which spares the viewers of the others.
+  const perLayerPli = simulcast && ["vp8", "vp9", "av1"].includes(codec ?? "");
+  return [offered, perLayerPli && "x-google-per-layer-pli=1"].filter(Boolean).join(";");
 }
 
 function feedback(codec: string | undefined): string[] {

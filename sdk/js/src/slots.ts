@@ -1,6 +1,7 @@
 /** What a video slot is pointed at. Track 0 is nothing. */
 export interface Choice {
   readonly track: number;
+  /** Those below 0 are thumbnails. */
   readonly layer: number;
 }
 
@@ -41,7 +42,7 @@ export function chooseTracks(
   const [chosen, leftOut] = [new Map<number, number>(), new Set<number>()];
   for (const { track, layer, muted } of [...candidates].sort((a, b) => rank(a) - rank(b))) {
     if (chosen.has(track) || chosen.size < slots.length)
-      chosen.set(track, Math.max(chosen.get(track) ?? 0, layer));
+      chosen.set(track, Math.max(chosen.get(track) ?? layer, layer));
     else if (!muted) leftOut.add(track);
   }
   return { chosen, leftOut: [...leftOut] };

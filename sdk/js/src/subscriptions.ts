@@ -1,4 +1,5 @@
 import { backOff } from "./errors.js";
+import { wireLayer } from "./layers.js";
 import { talkerSlots } from "./sdp.js";
 import type { Session } from "./session.js";
 import { assignSlots, type Choice, empty } from "./slots.js";
@@ -89,7 +90,7 @@ export class Subscriptions {
       while (this.#session && this.#slots[index] === slot) {
         const choice = this.choices[index] ?? empty;
         if (choice.track === slot.granted.track && choice.layer === slot.granted.layer) return;
-        const value = { slot: slot.number - talkerSlots, ...choice };
+        const value = { slot: slot.number - talkerSlots, track: choice.track, ...wireLayer(choice.layer) };
         const { decided } = this.#session.request({ case: "subscribe", value });
         const clearings = this.#clearings;
         // A refusal is moot once the choice has changed, as it does when the track ends first, or the grant has.

@@ -38,7 +38,7 @@ export interface ConnectOptions {
 }
 
 export type Source = "microphone" | "camera" | "screen" | "screen_audio";
-export type VideoCodec = "vp8" | "h264";
+export type VideoCodec = "vp8" | "h264" | "vp9" | "av1";
 export type Codec = "opus" | VideoCodec;
 
 export interface Participant {

@@ -1,8 +1,8 @@
 import { check, checkChoice, checkOptions } from "./arguments.js";
+import { supports } from "./codecs.js";
 import { LanternError } from "./errors.js";
 import { Growth, nextGrid } from "./growth.js";
-import { pickLayer } from "./layers.js";
-import { supports } from "./peer.js";
+import { pickLayerOrThumbnail } from "./layers.js";
 import { type Carrying, Picture } from "./picture.js";
 import { Playback } from "./playback.js";
 import { isAudio } from "./roster.js";
@@ -238,10 +238,10 @@ export class Viewer {
 }
 
 function candidate({ id, layers, source, muted }: Track, { layer, always, sight }: View): Candidate {
-  const wanted = layer ?? pickLayer(layers, sight.sizeFor(layers.at(-1) ?? { width: 0, height: 0 }));
+  const fitting = () => pickLayerOrThumbnail(layers, sight.sizeFor(layers.at(-1) ?? { width: 0, height: 0 }));
   return {
     track: id,
-    layer: Math.max(0, Math.min(wanted, layers.length - 1)),
+    layer: layer === undefined ? fitting() : Math.max(0, Math.min(layer, layers.length - 1)),
     screen: source === "screen",
     muted,
     // A page may hide a new screen until its first frame, which would never come while cameras fill the slots.

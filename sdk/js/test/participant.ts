@@ -136,6 +136,15 @@ export class Participant {
     return all.filter((each) => (kind === "video" ? each.framesDecoded : each.totalAudioEnergy) > 0);
   }
 
+  /** The codecs that the video slots have last decoded. */
+  async codecs(): Promise<string[]> {
+    const all = await this.stats<RTCStats & { mimeType: string }>("codec");
+    const playing = await this.inbound("video");
+    return playing.map(
+      ({ codecId }) => all.find(({ id }) => id === codecId)?.mimeType.slice("video/".length) ?? "",
+    );
+  }
+
   /** The counts of all audio slots together. */
   async sound() {
     const slots = await this.inbound("audio");

@@ -1,0 +1,117 @@
+// Cameras are sent in VP9 and screens in AV1, unless somebody in the room cannot play those.
+import { existsSync } from "node:fs";
+import { expect, onTestFinished, test } from "vitest";
+import { type Engine, oldFirefox } from "./browsers.js";
+import { resizeTile } from "./film.js";
+import { type JoinOptions, Participant, smallCamera } from "./participant.js";
+import { useRig } from "./rig.js";
+
+const rig = useRig();
+
+async function join(engine: Engine, room: string, name: string, options?: JoinOptions) {
+  const participant = await Participant.join(rig, engine, room, name, options);
+  onTestFinished(() => participant.leave().catch(() => {}));
+  return participant;
+}
+
+/** Runs in a page, which then has only the codecs that every browser has. */
+function hideNewCodecs(): void {
+  const capabilities = RTCRtpReceiver.getCapabilities;
+  RTCRtpReceiver.getCapabilities = (kind) => {
+    const all = capabilities(kind);
+    return all && { ...all, codecs: all.codecs.filter(({ mimeType }) => !/VP9|AV1/.test(mimeType)) };
+  };
+}
+
+async function seesIn(viewer: Participant, codec: string, stream = "ada camera", timeout?: number) {
+  await expect.poll(() => viewer.codecs(), { timeout, message: `${viewer.name}'s codec` }).toEqual([codec]);
+  await viewer.sees(stream);
+}
+
+/** A frame that is decoded from the wrong picture spoils the stamp, which has a checksum. */
+async function expectWholePictures(viewer: Participant, stream = "ada camera") {
+  const stamps = ((await viewer.shown(0))[stream] ?? []).map(({ captured }) => captured);
+  expect(stamps, `${viewer.name}'s pictures`).not.toContain(undefined);
+}
+
+async function handOff(viewer: Participant, fault: "kill" | "drain") {
+  await rig.cluster.whole();
+  const worker = await viewer.worker();
+  await rig.cluster.dev.fault(fault, worker, 1);
+  await expect.poll(() => viewer.worker()).not.toBe(worker);
+}
+
+test.each([
+  ["chromium", "firefox"],
+  ["firefox", "chromium"],
+] as const)(
+  "VP9 from %s to %s gives way to VP8 while somebody lacks it",
+  async (from, to) => {
+    const room = `fall back from ${from}`;
+    const [ada, bob] = [await join(from, room, "ada"), await join(to, room, "bob")];
+    await ada.publish();
+    await seesIn(bob, "VP9");
+    await resizeTile(bob, 160);
+    await expect.poll(async () => (await bob.inbound("video"))[0]?.frameWidth).toBe(smallCamera.width / 2);
+
+    const old = await join("chromium", room, "old", { prepare: hideNewCodecs });
+    await Promise.all([seesIn(old, "VP8"), seesIn(bob, "VP8")]);
+    await handOff(bob, "kill");
+    await Promise.all([seesIn(old, "VP8"), seesIn(bob, "VP8")]);
+    await old.leave();
+    await seesIn(bob, "VP9", "ada camera", 40_000);
+    await expectWholePictures(bob);
+    expect(await ada.connections()).toEqual([1, 1]);
+  },
+  120_000,
+);
+
+test.each(["chromium", "firefox"] as const)("AV1 plays in %s through a drain and a crash", async (to) => {
+  const room = `av1 to ${to}`;
+  const [ada, bob] = [await join("chromium", room, "ada"), await join(to, room, "bob")];
+  await ada.publish({ ...smallCamera, codec: "av1" });
+  await seesIn(bob, "AV1");
+  for (const fault of ["drain", "kill"] as const) {
+    await handOff(bob, fault);
+    await seesIn(bob, "AV1");
+  }
+  await resizeTile(bob, 160);
+  await expect.poll(async () => (await bob.inbound("video"))[0]?.frameWidth).toBe(smallCamera.width / 2);
+  await bob.sees("ada camera");
+  await expectWholePictures(bob);
+});
+
+test("a screen is sent in AV1, unless the call is encrypted", async () => {
+  for (const [keys, camera, screen] of [
+    [undefined, "VP9", "AV1"],
+    [[1], "VP9", "VP8"],
+  ] as const) {
+    const options = keys && { keys: [...keys] };
+    const [ada, bob] = [
+      await join("chromium", `screen in ${screen}`, "ada", options),
+      await join("chromium", `screen in ${screen}`, "bob", options),
+    ];
+    await ada.publish({ ...smallCamera, source: "screen" });
+    await seesIn(bob, screen, "ada screen");
+    await bob.publish();
+    await seesIn(ada, camera, "bob camera");
+  }
+});
+
+test("an encrypted call refuses AV1", async () => {
+  const ada = await join("chromium", "encrypted av1", "ada", { keys: [1] });
+  await expect(ada.publish({ ...smallCamera, codec: "av1" })).rejects.toThrow("AV1 cannot be encrypted");
+});
+
+// It plays VP9, but ignores a sender's change of codec.
+test.skipIf(!existsSync(oldFirefox))("Firefox 140 sends VP8 at VP8's rates", async () => {
+  const [ada, bob] = [await join("old firefox", "old", "ada"), await join("chromium", "old", "bob")];
+  await Promise.all([ada.publish(), bob.publish()]);
+  await Promise.all([seesIn(bob, "VP8"), seesIn(ada, "VP9", "bob camera")]);
+  const [sent, announced] = await ada.page.evaluate(() => {
+    const sender = probe.connections[0]?.getSenders().find(({ track }) => track?.kind === "video");
+    const camera = probe.room.tracks.get(probe.publications.get("camera")?.id ?? 0);
+    return [sender?.getParameters().encodings.at(-1)?.maxBitrate, camera?.layers.at(-1)?.bitrate ?? 0];
+  });
+  expect(sent).toBe(announced);
+});
