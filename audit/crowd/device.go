@@ -28,13 +28,14 @@ type device struct {
 	track  *client.Track
 	live   atomic.Bool
 	demand atomic.Uint32
+	vp9    atomic.Bool
 	layers [2]encoder
 }
 
 type encoder struct {
 	// asked is a request for a keyframe, and forced one that no throttle holds back.
 	asked, forced atomic.Bool
-	running       bool
+	running, vp9  bool
 	number        uint32
 	lastKeyframe  record.Time
 }
@@ -75,12 +76,16 @@ func (d *device) run(ctx context.Context) {
 func (d *device) publish() (request *client.Request) {
 	d.live.Store(false)
 	d.demand.Store(3)
+	d.vp9.Store(false)
 	cfg := client.TrackConfig{
 		Source: d.source, OnDemand: d.demand.Store,
 		OnLive:            d.onLive,
 		OnKeyframeRequest: func(layer int) { d.layers[layer].asked.Store(true) },
 	}
 	if d.video() {
+		if d.person.tap.person.Number%vp8OnlyEvery != 0 {
+			cfg.OnCodec = func(codec signalpb.Codec) { d.vp9.Store(codec == signalpb.Codec_CODEC_VP9) }
+		}
 		// The second layer rolls over early in the call, so that successors must find its count.
 		early := &client.Start{Sequence: uint16(65535 - d.random.IntN(600)), Timestamp: d.random.Uint32(), PictureID: 32700}
 		cfg.Layers = []client.Layer{{Width: 320, Height: 180, Bitrate: 100_000}, {Width: 640, Height: 360, Bitrate: 500_000, Start: early}}
@@ -143,9 +148,10 @@ func (d *device) write(layer int, now record.Time) {
 			e.running = false
 			return
 		}
+		stamp.VP9 = d.vp9.Load()
 		asked, forced := e.asked.Swap(false), e.forced.Swap(false)
-		stamp.Keyframe = asked && now-e.lastKeyframe >= keyframeThrottle || forced || !e.running
-		e.running = true
+		stamp.Keyframe = asked && now-e.lastKeyframe >= keyframeThrottle || forced || !e.running || stamp.VP9 != e.vp9
+		e.running, e.vp9 = true, stamp.VP9
 		if stamp.Keyframe {
 			e.lastKeyframe = now
 		}
@@ -153,7 +159,7 @@ func (d *device) write(layer int, now record.Time) {
 	e.number++
 	stamp.Number = e.number
 	// A frame that is not sent shows as a gap at whoever should have had it.
-	_ = d.track.Write(client.Sample{Data: stamp.Frame(d.size(stamp)), Time: now, Layer: layer, Level: 20})
+	_ = d.track.Write(client.Sample{Data: stamp.Frame(d.size(stamp)), VP9: stamp.VP9, Time: now, Layer: layer, Level: 20})
 }
 
 func (d *device) size(s record.Stamp) int {

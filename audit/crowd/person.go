@@ -49,6 +49,7 @@ func (c *Crowd) newPerson(s seat) *person {
 	cfg := client.Config{
 		Gateways:   slices.Concat(c.Gateways[first:], c.Gateways[:first]),
 		VideoSlots: videoSlots,
+		VP9:        who.Number%vp8OnlyEvery != 0,
 		Token: c.sign(token.Claims{
 			Room: s.room, Identity: who.Identity,
 			Grants: token.Grants{Publish: true, Subscribe: true, Moderate: s.moderate, FullFeed: s.fullFeed},
@@ -180,3 +181,6 @@ func (p *person) insist(ctx context.Context, ask func() *client.Request) bool {
 	}
 	return true
 }
+
+// One person in vp8OnlyEvery cannot play VP9, so rooms change codecs as people come and go.
+const vp8OnlyEvery = 9

@@ -90,6 +90,19 @@ func parseVP8(payload []byte) (first bool, picture uint32, data []byte) {
 	return head&0x17 == 0x10, picture, payload
 }
 
+// parseVP9 reads the payload descriptor of flexible mode (RFC 9628, section 4.2). Any other leaves no data.
+func parseVP9(payload []byte) (first bool, picture uint32, data []byte) {
+	const numberedLayeredAndFlexible, predicted, begins = 0xb0, 0x40, 0x08
+	if len(payload) < 5 || payload[0]&numberedLayeredAndFlexible != numberedLayeredAndFlexible {
+		return false, 0, nil
+	}
+	data = payload[4:]
+	if payload[0]&predicted != 0 {
+		data = data[1:]
+	}
+	return payload[0]&begins != 0, uint32(be.Uint16(payload[1:]) & 0x7fff), data
+}
+
 // parseRED reads a payload with at most one earlier frame (RFC 2198, section 3). That is the first block, and belongs as many packets back as there are blocks.
 func parseRED(payload []byte) (earlier, primary []byte, back uint16) {
 	start := 1

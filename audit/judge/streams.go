@@ -109,7 +109,8 @@ func (r *receiver) receive(d *direction, at moment, p packet, index uint64, payl
 			return
 		}
 	}
-	repair := p.payloadType == r.s.transport.GetVp8RtxPayloadType() && len(payload) > 2
+	vp9, vp9RTX := r.s.transport.GetVp9PayloadType(), r.s.transport.GetVp9RtxPayloadType()
+	repair := (p.payloadType == r.s.transport.GetVp8RtxPayloadType() || p.payloadType == vp9RTX) && len(payload) > 2
 	if repair {
 		r.tally["retransmissions"]++
 		p.ssrc, p.sequence, payload = p.ssrc-1, be.Uint16(payload), payload[2:]
@@ -133,7 +134,12 @@ func (r *receiver) receive(d *direction, at moment, p packet, index uint64, payl
 		}
 	default:
 		var picture uint32
-		f.first, picture, f.data = parseVP8(payload)
+		if p.payloadType == vp9 || p.payloadType == vp9RTX {
+			r.tally["packets of VP9"]++
+			f.first, picture, f.data = parseVP9(payload)
+		} else {
+			f.first, picture, f.data = parseVP8(payload)
+		}
 		f.last, st.video = p.marker, true
 		if !repair && !stale {
 			st.pictureID.add(at, epoch, picture, 15)

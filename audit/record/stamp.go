@@ -8,7 +8,9 @@ type Stamp struct {
 	Person   uint32
 	Video    bool
 	Keyframe bool
-	Layer    uint8
+	// VP9 is for video, which is otherwise VP8.
+	VP9   bool
+	Layer uint8
 	// Number counts the layer's frames. A video frame needs the one before, unless it is a keyframe.
 	Number   uint32
 	Captured Time
@@ -17,12 +19,16 @@ type Stamp struct {
 // StampSize is how much of a frame the stamp takes, with the codec's header before it.
 const StampSize = 28
 
-// Frame returns a frame of size bytes that starts as VP8 or Opus does, and ends in a checksum.
+// Frame returns a frame of size bytes that starts as its codec's do, and ends in a checksum.
 func (s Stamp) Frame(size int) []byte {
 	b := make([]byte, size)
 	switch {
 	case !s.Video:
 		b[0] = 0x78
+	case s.VP9 && s.Keyframe:
+		b[0], b[10] = 0x82, 1
+	case s.VP9:
+		b[0], b[10] = 0x86, 1
 	case s.Keyframe:
 		copy(b, []byte{0x10, 0, 0, 0x9d, 0x01, 0x2a, 0x40, 0x01, 0xb4, 0})
 		b[10] = 1
@@ -43,7 +49,8 @@ func (s Stamp) Frame(size int) []byte {
 // ParseStamp reads the first StampSize bytes of a frame.
 func ParseStamp(b []byte) Stamp {
 	video := b[10] == 1
-	return Stamp{order.Uint32(b[12:]), video, video && b[0]&1 == 0, b[11], order.Uint32(b[16:]), Time(order.Uint64(b[20:]))}
+	keyframe, vp9 := b[0] == 0x10 || b[0] == 0x82, b[0]&0x80 != 0
+	return Stamp{order.Uint32(b[12:]), video, video && keyframe, video && vp9, b[11], order.Uint32(b[16:]), Time(order.Uint64(b[20:]))}
 }
 
 // Intact reports whether a frame is as Frame made it.

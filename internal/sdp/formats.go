@@ -13,12 +13,14 @@ const (
 	opus = signalpb.Codec_CODEC_OPUS
 	vp8  = signalpb.Codec_CODEC_VP8
 	h264 = signalpb.Codec_CODEC_H264
+	vp9  = signalpb.Codec_CODEC_VP9
+	av1  = signalpb.Codec_CODEC_AV1
 
 	// maxFormats is how many payload types there are.
 	maxFormats = 128
 )
 
-var encodings = map[signalpb.Codec]string{opus: "opus/48000/2", vp8: "VP8/90000", h264: "H264/90000"}
+var encodings = map[signalpb.Codec]string{opus: "opus/48000/2", vp8: "VP8/90000", h264: "H264/90000", vp9: "VP9/90000", av1: "AV1/90000"}
 
 // format is one of a section's payload types.
 type format struct {
@@ -64,6 +66,8 @@ func (f format) flaw(published bool) string {
 	switch {
 	case f.payloadType == 0:
 		return "needs a dynamic payload type"
+	case f.codec == vp9 && number(parameter(f.parameters, "profile-id")) != 0, f.codec == av1 && number(parameter(f.parameters, "profile")) != 0:
+		return "needs profile 0"
 	case f.codec != h264:
 	// What is sent in mode 0 is valid in mode 1 too.
 	case mode != "1" && (!published || mode != "0" && mode != ""):
@@ -76,6 +80,9 @@ func (f format) flaw(published bool) string {
 
 // choose returns the best format of each of some codecs that the section has, in the client's order.
 func (s *Section) choose(codecs []signalpb.Codec, published bool) ([]format, error) {
+	if s.offer.FollowsCodecs && !published {
+		codecs = append(slices.Clip(codecs), vp9, av1)
+	}
 	var chosen []format
 	var offered, wanted []string
 	var flaw error
@@ -114,6 +121,10 @@ func numbers(t *signalpb.Transport, codec signalpb.Codec) (payloadType, rtx *uin
 		return &t.Vp8PayloadType, &t.Vp8RtxPayloadType
 	case h264:
 		return &t.H264PayloadType, &t.H264RtxPayloadType
+	case vp9:
+		return &t.Vp9PayloadType, &t.Vp9RtxPayloadType
+	case av1:
+		return &t.Av1PayloadType, &t.Av1RtxPayloadType
 	default:
 		return &t.OpusPayloadType, new(uint32)
 	}

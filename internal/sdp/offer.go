@@ -32,6 +32,8 @@ type Offer struct {
 	// OtherUfrags are those of active sections that have their own, as they may until the bundle is agreed.
 	OtherUfrags []string
 	Sections    []*Section
+	// FollowsCodecs says that the client's slots can change to VP9 or AV1 in the middle of a track, if it has those. Set it before any section is accepted.
+	FollowsCodecs bool
 
 	// transport gathers the numbering of the sections that have been accepted.
 	transport                *signalpb.Transport

@@ -17,10 +17,12 @@ var ownSections = map[Kind][]string{
 		"rtpmap:111 opus/48000/2", "rtcp-fb:111 transport-cc", "rtpmap:63 red/48000/2", "fmtp:63 111/111",
 	},
 	Video: {
-		"UDP/TLS/RTP/SAVPF 96 97 108 109", "rtcp-rsize:", "extmap:3 " + pion.TransportCCURI, "extmap:13 " + orientationURI,
+		"UDP/TLS/RTP/SAVPF 96 97 108 109 98 99 45 46", "rtcp-rsize:", "extmap:3 " + pion.TransportCCURI, "extmap:13 " + orientationURI,
 		"rtcp-fb:* transport-cc", "rtcp-fb:* nack", "rtcp-fb:* nack pli", "rtcp-fb:* ccm fir",
 		"rtpmap:96 VP8/90000", "rtpmap:97 rtx/90000", "fmtp:97 apt=96",
 		"rtpmap:108 H264/90000", "fmtp:108 level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f", "rtpmap:109 rtx/90000", "fmtp:109 apt=108",
+		"rtpmap:98 VP9/90000", "fmtp:98 profile-id=0", "rtpmap:99 rtx/90000", "fmtp:99 apt=98",
+		"rtpmap:45 AV1/90000", "rtpmap:46 rtx/90000", "fmtp:46 apt=45",
 	},
 }
 

@@ -50,6 +50,7 @@ func (n *negotiator) takeOffer(m *livekitpb.Description) {
 		n.fail(err)
 		return
 	}
+	offer.FollowsCodecs = n.followsCodecs()
 	// Firefox refuses new ICE credentials that it has not asked for.
 	restarts := n.last == nil || n.last.Ufrag != offer.Ufrag
 	if restarts {
@@ -86,6 +87,9 @@ func (n *negotiator) fail(err error) {
 	}
 	n.end(stop(livekitpb.DisconnectReason_JOIN_FAILURE, err.Error()))
 }
+
+// followsCodecs reports that the client's WebRTC library decodes whichever codec comes. An app of server-sdk-go picks one depacketizer for a track.
+func (n *negotiator) followsCodecs() bool { return n.hello.GetClient().GetSdk() != goSDK }
 
 // complete accepts the sections that carry no track.
 func (n *negotiator) complete(offer *sdp.Offer) {
@@ -134,6 +138,7 @@ func (n *negotiator) offer(lacking map[sdp.Kind]int) {
 		n.kinds = append(n.kinds, slices.Repeat([]sdp.Kind{kind}, lacking[kind])...)
 	}
 	offer := sdp.Imagine(n.kinds, uint64(n.offers))
+	offer.FollowsCodecs = n.followsCodecs()
 	at := n.down.endpoint
 	if n.decoy {
 		at.Ufrag, at.Password = rand.Text(), rand.Text()
@@ -155,7 +160,7 @@ func (n *negotiator) takeAnswer(m *livekitpb.Description) {
 		n.fail(err)
 		return
 	}
-	n.awaited = 0
+	n.awaited, answer.FollowsCodecs = 0, n.followsCodecs()
 	n.complete(answer) // That gathers the codecs which the client has taken.
 	n.subscriptions.told(n.subscriptions.placements)
 	// pion says that it will wait for an ICE-lite peer to begin DTLS, and then begins, as the offer has asked.

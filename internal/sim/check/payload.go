@@ -32,6 +32,8 @@ type Frame struct {
 	// Key frames depend on no other. Any other video frame depends on the one
 	// before it in its layer.
 	Key bool
+	// VP9 frames begin as that codec's do, and other video as VP8's.
+	VP9 bool
 	// Captured and Sent keep whole microseconds.
 	Captured, Sent time.Duration
 }
@@ -60,6 +62,7 @@ func (c *cell) seal() uint64 {
 const (
 	keyBit   = 1 << 2
 	videoBit = 1 << 3
+	vp9Bit   = 1 << 4
 )
 
 // Append appends the frame's bytes to b.
@@ -80,6 +83,13 @@ func (f *Frame) appendPart(b []byte, offset, end int) []byte {
 		header = [headerSize]byte{0x10, 0, 0, 0x9d, 0x01, 0x2a}
 		binary.LittleEndian.PutUint16(header[6:], 320<<f.Layer)
 		binary.LittleEndian.PutUint16(header[8:], 180<<f.Layer)
+	}
+	if f.VP9 {
+		flags |= vp9Bit
+		header = [headerSize]byte{0x86} // A shown delta frame of profile 0 (VP9 Bitstream Specification, section 6.2).
+		if f.Key {
+			header = [headerSize]byte{0x82, 0x49, 0x83, 0x42}
+		}
 	}
 	c := cell{
 		uint64(f.Room)<<32 | uint64(f.Track),
@@ -111,7 +121,7 @@ func identify(payload []byte, now time.Duration) (f Frame, offset int, ok bool) 
 		f = Frame{
 			Room: uint32(c[0] >> 32), Track: uint32(c[0]),
 			Number: uint32(c[1] >> 32), Size: int(uint32(c[1]) >> 8), Layer: int(c[1] & 3),
-			Video: c[1]&videoBit != 0, Key: c[1]&keyBit != 0,
+			Video: c[1]&videoBit != 0, Key: c[1]&keyBit != 0, VP9: c[1]&vp9Bit != 0,
 			Captured: near(now, uint32(c[2]>>32)), Sent: near(now, uint32(c[2])),
 		}
 		offset = headerSize + int(uint16(c[3]))*cellSize - shift

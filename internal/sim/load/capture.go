@@ -92,6 +92,9 @@ func (c *capture) publish() {
 			r.after(0, c.live)
 		},
 	}
+	if r.group.VP9 && c.kind == signalpb.Source_SOURCE_CAMERA {
+		cfg.OnCodec = c.encoder.changeCodec
+	}
 	for layer, rate := range c.rates {
 		cfg.Layers = append(cfg.Layers, client.Layer{Width: 320 << layer, Height: 180 << layer, Bitrate: rate, Start: start()})
 	}
@@ -199,7 +202,8 @@ func (c *capture) shoot() {
 		return
 	}
 	estimate, available := c.bitrates(frame.Captured)
-	shares, keys := c.encoder.next(frame.Captured, c.rates, available)
+	shares, keys, vp9 := c.encoder.next(frame.Captured, c.rates, available)
+	frame.VP9 = vp9
 	if keys != 0 {
 		c.source.Keyframe(frame.Captured)
 	}
@@ -247,5 +251,5 @@ func (c *capture) write(frame *check.Frame) {
 	frame.Sent = l.g.now()
 	l.frame = frame.Append(l.frame[:0])
 	// This fails only once the client has ended, which OnClose reports.
-	_ = c.track.Write(client.Sample{Data: l.frame, Time: frame.Captured, Layer: frame.Layer, Level: c.level})
+	_ = c.track.Write(client.Sample{Data: l.frame, VP9: frame.VP9, Time: frame.Captured, Layer: frame.Layer, Level: c.level})
 }

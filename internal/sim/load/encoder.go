@@ -3,6 +3,8 @@ package load
 import (
 	"sync"
 	"time"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 const (
@@ -29,6 +31,17 @@ type encoder struct {
 	demanded, encoded, wanted uint32
 	// A layer has no keyframe before notBefore.
 	lastKey, notBefore [3]time.Duration
+	vp9                bool
+}
+
+// vp9Shares is how much of VP8's bitrate the browser SDK gives VP9, for each layer.
+var vp9Shares = [3]float64{0.85, 0.83, 0.69}
+
+// changeCodec begins every layer again.
+func (e *encoder) changeCodec(codec signalpb.Codec) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.vp9, e.encoded = codec == signalpb.Codec_CODEC_VP9, 0
 }
 
 // restart is for a new stream or a crash, when the browser SDK too forces a keyframe. The client then asks for one on each layer.
@@ -61,20 +74,24 @@ func (e *encoder) demand(layers uint32) {
 
 // next says what the frame that is captured now is to be. It returns the share of its bitrate that each layer gets, given
 // the layers' bitrates and that of them all, and the layers on which it is a keyframe. A layer that comes back brings one on all.
-func (e *encoder) next(now time.Duration, rates []int, available int) (shares [3]float64, keys uint32) {
+func (e *encoder) next(now time.Duration, rates []int, available int) (shares [3]float64, keys uint32, vp9 bool) {
 	// With less than this share of its bitrate a layer is not sent, unless it is the lowest.
 	const leastShare = 0.4
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	var layers uint32
 	for layer, rate := range rates {
-		share := min(float64(available)/float64(rate), 1)
+		most := 1.0
+		if e.vp9 {
+			most = vp9Shares[layer]
+		}
+		share := min(float64(available)/float64(rate), most)
 		if e.demanded&(1<<layer) == 0 {
 			continue
-		} else if share < leastShare && layers != 0 {
+		} else if share < leastShare*most && layers != 0 {
 			break
 		}
-		shares[layer], layers, available = share, layers|1<<layer, available-rate
+		shares[layer], layers, available = share, layers|1<<layer, available-int(float64(rate)*most)
 	}
 	for layer, notBefore := range e.notBefore {
 		if now >= notBefore {
@@ -90,5 +107,5 @@ func (e *encoder) next(now time.Duration, rates []int, available int) (shares [3
 		}
 	}
 	e.encoded, e.wanted = layers, e.wanted&^keys
-	return shares, keys
+	return shares, keys, e.vp9
 }

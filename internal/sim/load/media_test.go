@@ -32,7 +32,7 @@ func TestEncoderFollowsABrowsersRules(t *testing.T) {
 		{"a request soon after that", 1700 * ms, request, 0b011, false},
 	} {
 		step.do(step.at)
-		if _, key := e.next(step.at, hd, math.MaxInt); e.encoded != step.layers || (key == allLayers) != step.key {
+		if _, key, _ := e.next(step.at, hd, math.MaxInt); e.encoded != step.layers || (key == allLayers) != step.key {
 			t.Errorf("after %s: layers %03b, keyframe %v", step.what, e.encoded, key)
 		}
 	}
@@ -42,7 +42,7 @@ func TestChromiumsEncoderKeysAndThrottlesEachLayerByItself(t *testing.T) {
 	e := encoder{demanded: allLayers, perLayer: true}
 	want := func(at time.Duration, keys uint32) {
 		t.Helper()
-		if _, got := e.next(at, hd, math.MaxInt); got != keys {
+		if _, got, _ := e.next(at, hd, math.MaxInt); got != keys {
 			t.Errorf("at %v: keyframes on %03b, and not %03b", at, got, keys)
 		}
 	}
@@ -76,7 +76,7 @@ func TestAPublisherFollowsItsUplink(t *testing.T) {
 		{40 * time.Second, 0b011, true},
 		{time.Minute, 0b111, true},
 	} {
-		if _, key := e.next(step.at, hd, estimate(uplink, 2_414_000, step.at)-64_000); e.encoded != step.layers || (key == allLayers) != step.key {
+		if _, key, _ := e.next(step.at, hd, estimate(uplink, 2_414_000, step.at)-64_000); e.encoded != step.layers || (key == allLayers) != step.key {
 			t.Errorf("at %v: layers %03b, keyframe %v", step.at, e.encoded, key)
 		}
 	}

@@ -52,7 +52,7 @@ func (p *pacer) end() { p.writing = nil }
 
 // take sends a datagram or queues it, and reports whether it did. Only video waits.
 func (p *pacer) take(datagram []byte, to netip.AddrPort, now time.Duration) bool {
-	const vp8, rtx, red = 96, 97, 116
+	const vp8, vp8RTX, vp9, vp9RTX, red = 96, 97, 98, 99, 116
 	if datagram[0]>>6 != 2 {
 		return false
 	}
@@ -60,10 +60,12 @@ func (p *pacer) take(datagram []byte, to netip.AddrPort, now time.Duration) bool
 		p.turnTo(to)
 	}
 	s, payloadType := p.writing, datagram[1]&0x7f
-	if payloadType == rtx && p.rate > 0 {
+	repair := payloadType == vp8RTX || payloadType == vp9RTX
+	if repair && p.rate > 0 {
 		s = &p.streams[repairStream]
 	}
-	if s == nil || payloadType != vp8 && payloadType != rtx && payloadType != red {
+	video := repair || payloadType == vp8 || payloadType == vp9 || payloadType == red
+	if s == nil || !video {
 		return false
 	}
 	if endsFrame(datagram) {

@@ -191,6 +191,7 @@ func (s *Scenario) readGroup(g *Group, node *yaml.Node) error {
 		"messages":           g.Messages.read,
 		"stalled_readers":    share(&g.StalledReaders),
 		"livekit":            share(&g.LiveKit),
+		"vp9":                boolean(&g.VP9),
 		"paced":              boolean(&g.Paced),
 	}.read(node, "size")
 	if err != nil {

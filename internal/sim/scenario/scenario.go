@@ -74,6 +74,8 @@ type Group struct {
 	LiveKit float64
 	// Paced publishers encode and send video as a browser does.
 	Paced bool
+	// VP9 has people play that codec, and send their cameras in it while everybody in the room can.
+	VP9 bool
 }
 
 // Slots is how many video slots each person has: the tiles for cameras, and then one for each screen.
