@@ -113,7 +113,7 @@ func (s *studio) enter(identity string, grants token.Grants) *host {
 	t.check(err)
 	highest := map[uint32]uint64{}
 	h.Client, err = client.New(client.Config{
-		Gateways: s.cluster.Gateways(), Token: signed, VideoSlots: hostSlots, AudioSlots: hostSlots, OnEvent: h.follow,
+		Gateways: s.cluster.Gateways(), Token: signed, VP9: true, VideoSlots: hostSlots, AudioSlots: hostSlots, OnEvent: h.follow,
 		OnLossy: func(m *signalpb.LossyMessage) { h.say("data", m.From, m.Topic, string(m.Data)) },
 		OnPacket: func(p *client.Packet) {
 			before := cmp.Or(highest[p.Track], p.Index-1)
@@ -181,14 +181,19 @@ func (h *host) play(source signalpb.Source, frames [][]byte, interval time.Durat
 	var next atomic.Int64
 	track, published := h.Publish(client.TrackConfig{Source: source, OnKeyframeRequest: func(int) { next.Store(0) }})
 	h.does(published)
+	go h.pace(interval, func(at time.Duration) {
+		i := int(next.Add(1)-1) % len(frames)
+		_ = track.Write(client.Sample{Data: frames[i], Time: at, Level: 20}) // What is not sent is seen not to arrive.
+	})
+}
+
+// pace calls a function at an interval until the test ends.
+func (h *host) pace(interval time.Duration, tick func(at time.Duration)) {
 	ctx := h.Context()
-	go func() {
-		for start, at := time.Now(), time.Duration(0); ctx.Err() == nil; at += interval {
-			time.Sleep(at - time.Since(start))
-			i := int(next.Add(1)-1) % len(frames)
-			_ = track.Write(client.Sample{Data: frames[i], Time: at, Level: 20}) // What is not sent is seen not to arrive.
-		}
-	}()
+	for start, at := time.Now(), time.Duration(0); ctx.Err() == nil; at += interval {
+		time.Sleep(at - time.Since(start))
+		tick(at)
+	}
 }
 
 // find returns somebody's id, and that of her track from a source.
