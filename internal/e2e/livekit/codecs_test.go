@@ -62,7 +62,8 @@ func (h *host) playInBestCodec() func() signalpb.Codec {
 		sample := client.Sample{Time: at}
 		locked(func() {
 			frames := f.Pictures
-			if sample.VP9 = codec == signalpb.Codec_CODEC_VP9; sample.VP9 {
+			sample.VP9 = codec == signalpb.Codec_CODEC_VP9
+			if sample.VP9 {
 				frames = f.vp9
 			}
 			sample.Data = frames[next%len(frames)]
