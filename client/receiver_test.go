@@ -212,6 +212,19 @@ func TestASlotRollsAndNeverGoesBack(t *testing.T) {
 	})
 }
 
+func TestTheFramesThatANewSSRCRepeatsArePlayedOnce(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.arrive(r.video(1, 1, 1, "Ka."), r.video(1, 2, 2, "Db."))
+		route := routeOf(1)
+		route.Ssrcs[3] = 300
+		r.say(&signalpb.ServerMessage{Epoch: 1, Kind: &signalpb.ServerMessage_Route{Route: route}})
+		for i, text := range []string{"Ka.", "Db.", "Dc.", "Db.", "Ka."} {
+			r.arrive(r.protect(1, 300, uint64(5+i), true, vp8(uint16(3+i), text)))
+		}
+		r.wantGiven("epoch 1 frame Ka.", "epoch 1 frame Db.", "epoch 1 frame Dc.", "epoch 1 frame Db.", "epoch 1 frame Ka.")
+	})
+}
+
 // FuzzReceive gives the client any datagram, and any payload from a worker that has the keys.
 func FuzzReceive(f *testing.F) {
 	f.Add(vp8(1, "Ka."))

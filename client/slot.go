@@ -130,6 +130,7 @@ type assembler struct {
 	parts    int // of all partials
 	spares   []*partial
 	joined   []byte
+	overlap  overlap
 
 	origin      Origin // of the last packet
 	highest     uint64
@@ -338,7 +339,7 @@ func (a *assembler) release(head *Packet, last uint64, data []byte, now time.Dur
 
 func (a *assembler) hand(head *Packet, data []byte) {
 	a.frame = Frame{Origin: head.Origin, Timestamp: head.Timestamp, Captured: head.Captured, Keyframe: head.Keyframe, PictureID: head.PictureID, Data: data}
-	if a.emit != nil {
+	if a.emit != nil && (!head.Video || !a.overlap.repeats(&a.frame)) {
 		a.emit(&a.frame)
 	}
 	a.frame.Data = nil
