@@ -65,10 +65,12 @@ func (p *Participant) seatedAt() uint64 {
 }
 
 // stillConnecting reports that it lost its gateway in its first handshakes. No other can go on with those, so its SDK starts its join again.
+// That counts as a refused join.
 func (p *Participant) stillConnecting() bool {
 	const tripsAfterDTLS = 3
 	handshakes := tripsAfterDTLS*p.room.group().Network.RoundTrip() + promptAck
-	return p.packets != nil && len(p.detached) > 0 && p.detached[0].From-handshakes < p.connected && p.resumed == 0
+	connected := min(p.connected, p.session.From+recoveryLimit) // One that has taken longer is not excused.
+	return p.packets != nil && len(p.detached) > 0 && p.resumed == 0 && p.detached[0].From-handshakes < connected
 }
 
 // Asks records that it wants a track on a tile, which may come from now on.

@@ -52,18 +52,20 @@ func TestReliablePacketsAreHeldToTheLog(t *testing.T) {
 		want []check.Kind
 		play func(caller)
 	}{
-		"all is well":               {nil, func(c caller) { c.exchanges("abc", "abc"); c.hears(0, 1, 2) }},
-		"hers is lost":              {kinds(check.LostAckedChange), func(c caller) { c.exchanges("abc", "ac") }},
-		"hers commits twice":        {kinds(check.LostAckedChange), func(c caller) { c.exchanges("ab", "abb") }},
-		"hers are swapped":          {kinds(check.LostAckedChange), func(c caller) { c.exchanges("ab", "ba") }},
-		"her last never commits":    {kinds(check.RequestUnanswered), func(c caller) { c.exchanges("ab", "a") }},
-		"she misses one":            {kinds(check.OrderGap), func(c caller) { c.hears(0, 2) }},
-		"she misses the last":       {kinds(check.OrderGap), func(c caller) { c.hears(0, 1) }},
-		"she gets one twice":        {kinds(check.OrderFork), func(c caller) { c.hears(0, 1, 2, 2) }},
-		"she gets other bytes":      {kinds(check.OrderGap), func(c caller) { c.Gets(c.says(ann, "x"), ann, []byte("y"), c.now) }},
-		"she sees somebody leave":   {kinds(check.CallDropped), func(c caller) { c.SeesLeave(bob, c.now) }},
-		"a later roster lacks her":  {kinds(check.LostAckedChange), func(c caller) { c.join(5) }},
-		"she would have to go anew": {kinds(check.CallDropped), func(c caller) { c.Closed(nil, c.now) }},
+		"all is well":                             {nil, func(c caller) { c.exchanges("abc", "abc"); c.hears(0, 1, 2) }},
+		"hers is lost":                            {kinds(check.LostAckedChange), func(c caller) { c.exchanges("abc", "ac") }},
+		"hers commits twice":                      {kinds(check.LostAckedChange), func(c caller) { c.exchanges("ab", "abb") }},
+		"hers are swapped":                        {kinds(check.LostAckedChange), func(c caller) { c.exchanges("ab", "ba") }},
+		"her last never commits":                  {kinds(check.RequestUnanswered), func(c caller) { c.exchanges("ab", "a") }},
+		"she misses one":                          {kinds(check.OrderGap), func(c caller) { c.hears(0, 2) }},
+		"she misses the last":                     {kinds(check.OrderGap), func(c caller) { c.hears(0, 1) }},
+		"she gets one twice":                      {kinds(check.OrderFork), func(c caller) { c.hears(0, 1, 2, 2) }},
+		"she gets other bytes":                    {kinds(check.OrderGap), func(c caller) { c.Gets(c.says(ann, "x"), ann, []byte("y"), c.now) }},
+		"she sees somebody leave":                 {kinds(check.CallDropped), func(c caller) { c.SeesLeave(bob, c.now) }},
+		"a later roster lacks her":                {kinds(check.LostAckedChange), func(c caller) { c.join(5) }},
+		"she loses her gateway as she connects":   {nil, func(c caller) { c.Detached(c.now); c.Closed(nil, c.now) }},
+		"she loses her call with a later gateway": {kinds(check.CallDropped), func(c caller) { c.play(time.Second); c.Detached(c.now); c.Closed(nil, c.now) }},
+		"she would have to go anew":               {kinds(check.CallDropped), func(c caller) { c.Closed(nil, c.now) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t, func(g *scenario.Group) { g.LiveKit = 1 })
