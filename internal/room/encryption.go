@@ -27,8 +27,9 @@ func (s *State) checkEncryption(t *signalpb.Transport) *signalpb.Error {
 
 // checkRecordable refuses a recording that would lack some of the meeting from its start, or that has only people with keys to wait for.
 func (s *State) checkRecordable() *signalpb.Error {
+	// Any of LiveKit's clients may have keys, and only its tracks show whether it does.
 	hasKey := func(m *logpb.Member) bool {
-		return m.GetCredentials().GetTransport().GetEncryption() != signalpb.Encryption_ENCRYPTION_NONE
+		return m.GetCredentials().GetTransport().GetEncryption() == signalpb.Encryption_ENCRYPTION_SFRAME
 	}
 	if slices.ContainsFunc(s.Tracks(), encrypted) || len(s.tracks) == 0 && slices.ContainsFunc(s.Members(), hasKey) {
 		return refuse(signalpb.Error_CODE_INVALID, "the meeting is encrypted end to end, and a recorder has no key")

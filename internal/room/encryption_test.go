@@ -71,3 +71,12 @@ func TestAnEncryptedMeetingIsNotRecordedBeforeItsFirstTrack(t *testing.T) {
 		t.Errorf("the start got %v", got)
 	}
 }
+
+func TestAMeetingOfLiveKitsClientsIsRecordedBeforeItsFirstTrack(t *testing.T) {
+	s := replay(nil)
+	s.Add(Open(Version))
+	ada, _ := joinWith(s, "ada", func(t *signalpb.Transport) { t.Encryption = signalpb.Encryption_ENCRYPTION_LIVEKIT })
+	if got := ask(s, ada, parse(`start_recording{format:"mp4"}`)); got != accepted {
+		t.Errorf("the start got %v", got)
+	}
+}
