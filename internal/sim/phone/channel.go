@@ -2,7 +2,9 @@ package phone
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"time"
 
@@ -20,8 +22,8 @@ import (
 const (
 	// These are the bounds of Chromium's retransmission timer, in milliseconds.
 	shortestTimeout, longestTimeout = 400, 3000
-	// socketBuffer is in packets, and maxPacket in bytes.
-	socketBuffer, maxPacket = 256, 66 << 10
+	// socketBuffer is in packets, and the others are in bytes.
+	socketBuffer, usualPacket, maxPacket = 256, 1 << 10, 66 << 10
 )
 
 // channel is a phone's reliable data channel.
@@ -98,9 +100,12 @@ func (c *channel) run() error {
 }
 
 func (c *channel) read(reliable *pion.DataChannel) error {
-	for buffer := make([]byte, maxPacket); ; {
+	for buffer := make([]byte, usualPacket); ; {
 		n, err := reliable.Read(buffer)
-		if err != nil {
+		if errors.Is(err, io.ErrShortBuffer) && len(buffer) < maxPacket {
+			buffer = make([]byte, maxPacket)
+			continue
+		} else if err != nil {
 			return err
 		}
 		packet := new(livekitpb.DataPacket)

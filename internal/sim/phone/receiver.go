@@ -29,9 +29,10 @@ type Packet struct {
 
 // receiver takes the streams that the last answer has named.
 type receiver struct {
-	p        *Phone
-	streams  []*inbound
-	header   rtp.Header
+	p       *Phone
+	streams []*inbound
+	// packet is the last one, whose slices are used again.
+	packet   rtp.Packet
 	arrivals feedback.Arrivals
 	lastSSRC uint32
 	reportAt time.Duration
@@ -85,7 +86,7 @@ func (r *receiver) find(ssrc uint32) *inbound {
 }
 
 func (r *receiver) takeRTP(d []byte, now time.Duration) {
-	h := &r.header
+	h := &r.packet.Header
 	plain, err := r.p.path.in.DecryptRTP(d, d, h)
 	if err != nil {
 		return
@@ -95,12 +96,11 @@ func (r *receiver) takeRTP(d []byte, now time.Duration) {
 		r.arrivals.Record(binary.BigEndian.Uint16(number), now)
 		r.lastSSRC = h.SSRC
 	}
-	var packet rtp.Packet
 	s := r.find(h.SSRC)
-	if s == nil || len(h.CSRC) == 0 || packet.Unmarshal(plain) != nil {
+	if s == nil || len(h.CSRC) == 0 || r.packet.Unmarshal(plain) != nil {
 		return
 	}
-	at, rate, payload := &s.media, audioRate, packet.Payload
+	at, rate, payload := &s.media, audioRate, r.packet.Payload
 	if h.SSRC != s.ssrc {
 		at = &s.repair
 	}
