@@ -24,3 +24,18 @@ Two waits are excused, because the manual states them. A subscription in a store
 **What failed.** The first phone left packets of unknown SSRCs out of its transport-wide feedback. After a swap of tiles in an outage the worker took those for lost, and paused other tiles for seconds. libwebrtc reports them.
 
 In the audit, two calls of three phones last through every play, and judge as they go. Three plays hold their sound to the limits on time.
+
+## What a phone costs its gateway
+
+A phone needs a ping, a few changes and their acknowledgements each second. The system calls for those take an estimated 30 to 35 µs, which is the roofline.
+With 900 phones and 100 of our own clients in rooms of ten, on four shared cores, the gateway took 381 and 430 ms/s and 200 MB. It now takes 201 and 224 ms/s and 144 MB, which is still six times the roofline.
+
+| Change | Allocations of an idle call in 2 s |
+| --- | --- |
+| Before | 832 |
+| Skip a roster whose revision has been seen | 406 |
+| Renew the token only in a pause | 368 |
+| Leave early if no talker has changed and nothing waits | 259 |
+| Keep the sid's tag | 239 |
+
+The profile is now flat, and its largest part is hops between goroutines. Stepping calls from the gateway's poller would remove those, and has not been tried.
