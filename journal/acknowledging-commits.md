@@ -29,6 +29,8 @@ A planned handover goes the same way, and only adds the chunks in hand, to spare
 **One guess is left.** A predecessor may have reported lossy chunks beyond a gap, and the client will neither repeat nor skip those. If only lossy ones follow, the successor gives the gap up after 128 reports and 5 s,
 and only if it lies before the first lossy chunk that came here. If the next SSN then shows a loss, or a gap holds reliable chunks up for two minutes, she must join again. Logging lossy chunks too would be exact, but would cost commits at every loss.
 
+No chunk waits for more than two minutes, or [Firefox would end her call](bugs/2663-a-long-outage-ended-firefoxs-call.md).
+
 Chromium sends four packets for each SACK, and widens its window by one. So a commit is reported in steps of two chunks, and beyond a gap in steps of one, since three reports start a retransmission.
 
 ## Results

@@ -92,6 +92,9 @@ func (a *Association) Receive(now time.Time, packet []byte) error {
 		}
 	}
 	err := cmp.Or(a.in.watchGap(now), a.advance())
+	if a.Stalled(now.Add(-maxWithheld)) {
+		a.in.relent(now, &a.packets)
+	}
 	a.in.keepPace(&a.packets)
 	return err
 }

@@ -570,3 +570,28 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+func TestALongOutageDoesNotUseUpTheClientsPatience(t *testing.T) {
+	play(t, 1, func(r *rig) {
+		sent := []string{numbered(0, 5), numbered(1, 2000)}
+		r.unsafe = true
+		for _, text := range sent {
+			r.write(r.reliable, text)
+		}
+		r.run(110 * time.Second)
+		if r.client.BufferedAmount() < 2000 {
+			r.Fatal("what has not committed was acknowledged early")
+		}
+		r.run(time.Minute)
+		if waiting := r.client.BufferedAmount(); waiting > 0 {
+			r.Errorf("%d bytes have no acknowledgement after 170 s", waiting)
+		}
+		r.unsafe = false
+		r.run(time.Second)
+		r.succeed(r.server.Summary())
+		sent = append(sent, numbered(2, 5))
+		r.write(r.reliable, sent[2])
+		r.run(5 * time.Second)
+		r.expect("the server", r.read, sent)
+	})
+}
