@@ -66,6 +66,8 @@ type ice struct {
 
 	// interrupted is set from the end of a flow of media until the worker is heard again.
 	interrupted bool
+	// rescued says that the room was drained here while the client had lost its last owner. This one may be out of reach too.
+	rescued bool
 
 	checkAt, stallAt, silenceAt, quietAt time.Duration
 }
@@ -96,6 +98,7 @@ func (i *ice) restart(epoch uint64, route *signalpb.Route, seamless, expected bo
 	c := i.t.c
 	i.turnTo(epoch, wire.ParseAddresses(route.Addresses), now)
 	i.setCredentials(route)
+	i.rescued = seamless && i.interrupted
 	if delay := c.cfg.Trace.CheckDelay; delay != nil {
 		if expected {
 			now += stall
@@ -122,6 +125,10 @@ func (i *ice) restart(epoch uint64, route *signalpb.Route, seamless, expected bo
 func (i *ice) check(now time.Duration) {
 	if i.asking == 0 {
 		i.asking = now
+	}
+	if i.rescued && !i.selected.IsValid() {
+		i.rescued = false
+		i.t.c.alarm.set(&i.stallAt, now+stall)
 	}
 	if media := &i.t.c.media; media.unanswered == 0 {
 		media.unanswered = now

@@ -233,6 +233,26 @@ func TestATalkerWhoHearsNobodyReportsASilentWorker(t *testing.T) {
 	})
 }
 
+func TestARoomThatIsRescuedToAWorkerOutOfReachIsReportedAgainAtOnce(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.arrive(r.audio(1, 1), r.audio(1, 2))
+		time.Sleep(silence + stall)
+		r.attach(2, true)
+		r.conn().take()
+		time.Sleep(stall + time.Millisecond)
+		if !r.one().GetReport().GetProbe() {
+			r.t.Fatal("no probe was asked for")
+		}
+		route := routeOf(2)
+		route.Probed = true
+		r.say(&signalpb.ServerMessage{Epoch: 2, Kind: &signalpb.ServerMessage_Route{Route: route}})
+		time.Sleep(probeMargin + time.Millisecond)
+		if !r.saidLost() {
+			r.t.Error("the new owner was not reported lost")
+		}
+	})
+}
+
 func TestAWorkerIsNotBlamedWhileTheGatewayIsAsLate(t *testing.T) {
 	inCall(t, func(r *rig) {
 		conn := r.conn()

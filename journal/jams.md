@@ -70,7 +70,8 @@ Real faults were played on 32 cores, three times for each build in turn. All twe
 | Its longest gap | 70, 68, 69 | **301, 300,** 70 |
 | Its ack p99 | 698, 635, 535 | 748, 731, 684 |
 
-The gaps of 300 ms hit one or two people in a thousand, and were not traced. Other changes lie between the two builds as well.
+The gaps of 300 ms hit one or two people in a thousand, and are no regression. With 160 rooms on four cores, b198e301 had one of 331 ms in one run of four, and a later build had them in 2 runs of 17.
+They were in video alone, and packets of the new epoch had come at once. We take it that a viewer needed a keyframe just after her layer's last, which is 300 ms of waiting. Ten runs with a trace for that caught no case.
 
 ## Wrong guesses
 
