@@ -19,7 +19,8 @@ func (i *ice) detours(now time.Duration) (addresses []netip.AddrPort) {
 	if i.detoured() {
 		addresses = append(addresses, i.selected)
 	}
-	hasRelay := !c.cfg.UDPOnly && len(c.session.route.GetRelayAddresses()) > 0
+	// A turn to a relay is a new transport, which needs a gateway and the store.
+	hasRelay := !c.cfg.UDPOnly && len(c.session.route.GetRelayAddresses()) > 0 && c.signal.served()
 	ownNetworkWorks := c.signal.conn == nil || i.overtaken()
 	// A worker that has lost all of its clients is replaced before that, and detours would only be in the way.
 	lost := now-i.asking >= probeAfter && t.fallback.pathLost(i, now)

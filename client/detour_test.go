@@ -9,6 +9,7 @@ import (
 	"github.com/pion/stun/v4"
 
 	wire "github.com/lanternwork/lantern/internal/media/ice"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // answerAt answers the last of some checks that went to an address, and returns it, or nil if there is none.
@@ -46,5 +47,18 @@ func TestAClientThatLosesItsRouteGoesByTheStandbyUntilItIsBack(t *testing.T) {
 			r.t.Fatalf("the worker was sent %v", m)
 		}
 		r.wantSendingTo(1)
+	})
+}
+
+func TestAClientThatCannotTurnToItsRelayInAnOutageTakesADetour(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.nameStandby(1)
+		r.step(func(time.Duration) { r.session.route.RelayAddresses = []string{"192.0.2.9:1"} })
+		r.say(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Waiting{Waiting: &signalpb.Waiting{Reason: signalpb.Waiting_REASON_OUTAGE}}})
+		r.arrive(r.audio(1, 1), r.audio(1, 2))
+		time.Sleep(probeAfter + silence)
+		if m := r.answerAt(workerOf(2), r.takeDatagrams(stun.IsMessage)); m == nil || !m.Contains(wire.AttrDetour) {
+			r.t.Fatalf("the standby was sent %v", m)
+		}
 	})
 }
