@@ -12,14 +12,24 @@ import (
 // followPosted takes a message that an owner has sent in the media, since the client has no signalling.
 func (t *transport) followPosted(payload []byte, now time.Duration) {
 	var m signalpb.ServerMessage
-	// With signalling, it may be older than the last route that came that way.
-	if t.c.signal.served() || proto.Unmarshal(payload, &m) != nil || m.GetRoute() == nil || m.Epoch < t.ice.epoch {
+	if proto.Unmarshal(payload, &m) != nil || m.GetRoute() == nil || m.Epoch < t.ice.epoch {
 		return
+	}
+	if t.c.signal.served() && m.Epoch <= t.c.session.Epoch {
+		return // It may be older than the last route that came by signalling.
 	}
 	route := m.GetRoute()
 	t.follow(m.Epoch, route, len(route.Succession) == 0, now)
 	if route.Confirm {
 		t.ice.unconfirmed, _ = binary.Append(nil, binary.BigEndian, route.Ssrcs) // It fails only for other types.
 		t.ice.check(now)
+	}
+}
+
+// confirmStandby spares the owner from posting a route that has come by signalling.
+func (t *transport) confirmStandby(route *signalpb.Route) {
+	if standby := route.GetStandby(); standby != 0 && standby != t.confirmedStandby && !isRelayed(route) {
+		t.confirmedStandby = standby
+		t.c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Confirm{Confirm: &signalpb.Confirm{Standby: standby}}})
 	}
 }

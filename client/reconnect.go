@@ -69,6 +69,7 @@ func (c *Client) followRoute(epoch uint64, route *signalpb.Route, seamless bool,
 	}
 	if c.err == nil {
 		c.transport.follow(epoch, route, seamless, now)
+		c.transport.confirmStandby(route)
 	}
 }
 

@@ -62,6 +62,8 @@ type transport struct {
 	// ahead says that the route was put to use behind its first check, before any answer.
 	ahead  bool
 	notice notice
+	// confirmedStandby is the last that was confirmed under the present attachment.
+	confirmedStandby uint64
 
 	// failed are the addresses of a worker that was replaced after a crash, and may still send to this socket.
 	failed []netip.AddrPort

@@ -39,21 +39,36 @@ func (c *call) workerAt(address netip.AddrPort) *cluster.Process {
 
 func TestThreeCrashesWithNoGatewayDarkenNobody(t *testing.T) {
 	c := startCall(t, 4)
+	c.crashThrice(c.Gateways(), func() {
+		for _, gateway := range c.Processes(cluster.Gateway) {
+			c.check(gateway.Kill())
+		}
+	})
+}
+
+// The gateways go on attaching her to each new owner.
+func TestThreeCrashesDarkenNobodyWhoseSignallingIsSilentlyLost(t *testing.T) {
+	c := startCall(t, 4)
+	signalling, err := c.NewBalancer()
+	c.check(err)
+	c.crashThrice([]string{signalling.URL()}, signalling.Cut)
+}
+
+func (c *call) crashThrice(gateways []string, loseSignalling func()) {
 	var heard [2]senders
 	joined := 0
 	p := c.pair(func(cfg *client.Config, claims *token.Claims) {
 		heard[joined].watch(cfg, claims)
 		joined++
+		cfg.Gateways = gateways
 	})
-	for _, gateway := range c.Processes(cluster.Gateway) {
-		c.check(gateway.Kill())
-	}
+	loseSignalling()
 	for range 3 {
 		// A room whose owners die any sooner is suspected of killing them.
 		time.Sleep(3600 * time.Millisecond)
-		c.await(func() error {
+		c.awaitWithin(time.Second, func() error {
 			for i := range heard {
-				if standby := heard[i].checks.Load(); standby == nil || *standby == *heard[i].media.Load() {
+				if standby := heard[i].checks.Load(); standby == nil || *standby == *heard[1].media.Load() {
 					return errors.New("somebody has no pair to a standby")
 				}
 			}
@@ -61,5 +76,5 @@ func TestThreeCrashesWithNoGatewayDarkenNobody(t *testing.T) {
 		})
 		p.bob.outlasts(c.workerAt(*heard[1].media.Load()).Kill, p.camera, p.microphone)
 	}
-	keptTheirKeys(t, p.ada, p.bob)
+	keptTheirKeys(c.t, p.ada, p.bob)
 }

@@ -128,6 +128,7 @@ func (c *Client) receive(m *signalpb.ServerMessage) {
 		c.attached(kind.Attached)
 	case *signalpb.ServerMessage_Route:
 		c.transport.follow(kind.Route, false)
+		c.confirmStandby(kind.Route)
 	case *signalpb.ServerMessage_Feed:
 		c.feed(kind.Feed)
 	case *signalpb.ServerMessage_Refusal:
@@ -166,6 +167,7 @@ func (c *Client) attached(a *signalpb.Attached) {
 		c.send(r)
 	}
 	c.transport.follow(a.Route, a.Seamless)
+	c.confirmStandby(a.Route)
 }
 
 func (c *Client) feed(feed *signalpb.Feed) {
@@ -273,5 +275,11 @@ func (c *Client) wish() {
 			&signalpb.Change{Kind: &signalpb.Change_Attributes{Attributes: &signalpb.Attributes{Values: map[string]string{"n": fmt.Sprint(c.counter)}}}},
 			&signalpb.Change{Kind: &signalpb.Change_End{End: &signalpb.End{}}}, // It lacks the grant.
 		))
+	}
+}
+
+func (c *Client) confirmStandby(route *signalpb.Route) {
+	if route.Standby != 0 {
+		c.conn.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Confirm{Confirm: &signalpb.Confirm{Standby: route.Standby}}})
 	}
 }

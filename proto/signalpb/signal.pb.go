@@ -1546,7 +1546,9 @@ type Confirm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ssrcs []uint32               `protobuf:"varint,1,rep,packed,name=ssrcs,proto3" json:"ssrcs,omitempty"`
 	// Each slot that has one of these SSRCs stops, and is given a fresh one. Servers of the last release ignore it.
-	Spent         []uint32 `protobuf:"varint,600,rep,packed,name=spent,proto3" json:"spent,omitempty"`
+	Spent []uint32 `protobuf:"varint,600,rep,packed,name=spent,proto3" json:"spent,omitempty"`
+	// With Transport.routes_in_media, a client sends this, and nothing else, for each standby that signalling names under an attachment.
+	Standby       uint64 `protobuf:"fixed64,601,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1593,6 +1595,13 @@ func (x *Confirm) GetSpent() []uint32 {
 		return x.Spent
 	}
 	return nil
+}
+
+func (x *Confirm) GetStandby() uint64 {
+	if x != nil {
+		return x.Standby
+	}
+	return 0
 }
 
 // Recalled is what a room has of a stay at its roster's position.
@@ -3017,10 +3026,11 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\busername\x18\x02 \x01(\tR\busername\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x03 \x01(\tR\n" +
-	"credential\"6\n" +
+	"credential\"Q\n" +
 	"\aConfirm\x12\x14\n" +
 	"\x05ssrcs\x18\x01 \x03(\rR\x05ssrcs\x12\x15\n" +
-	"\x05spent\x18\xd8\x04 \x03(\rR\x05spent\"\xbf\x02\n" +
+	"\x05spent\x18\xd8\x04 \x03(\rR\x05spent\x12\x19\n" +
+	"\astandby\x18\xd9\x04 \x01(\x06R\astandby\"\xbf\x02\n" +
 	"\bRecalled\x12.\n" +
 	"\x06roster\x18\x01 \x01(\v2\x16.lantern.signal.RosterR\x06roster\x12/\n" +
 	"\x04self\x18\x02 \x01(\v2\x1b.lantern.signal.ParticipantR\x04self\x127\n" +

@@ -303,8 +303,7 @@ func (o *Owner) fromClient(s *Session, m *clusterpb.ToWorker, waited uint64) {
 	case *clusterpb.ToWorker_ReadThrough:
 		p.readThrough = kind.ReadThrough
 	case *clusterpb.ToWorker_Confirm:
-		p.peer.Confirm(kind.Confirm.Ssrcs)
-		o.transports.renew(p, kind.Confirm.Spent)
+		o.transports.confirmed(p, kind.Confirm)
 	case *clusterpb.ToWorker_Report:
 		o.transports.noteGap(p, kind.Report)
 		o.transports.probe(p, kind.Report)

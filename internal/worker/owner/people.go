@@ -40,6 +40,8 @@ type person struct {
 	lossyPassed time.Duration
 	// refused is the highest request counter that this owner has turned away.
 	refused uint64
+	// knownStandby is the last that its client has confirmed by signalling.
+	knownStandby uint64
 	// reported is set once the client has said how long the handoff took.
 	reported bool
 }

@@ -9,27 +9,36 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// postAfter is how long somebody has to find another gateway, before her routes go by the media path.
+// postAfter is how long signalling has to bring somebody her route, before that goes by the media path.
 const postAfter = time.Second / 2
 
-// postRoutes sends everybody who has no signalling her route, at each tick. So she learns of new standbys and SSRCs, and of a drain's successor.
+// postRoutes runs at each tick. So somebody with no signalling learns of new standbys and SSRCs, and of a drain's successor.
 func (t *transports) postRoutes() {
-	var detached []uint32
+	var due []uint32
 	for id, p := range t.people {
-		if len(p.sessions) == 0 { //mutant:post-routes
-			detached = append(detached, id)
+		if t.lacksSignalling(p) { //mutant:post-routes
+			due = append(due, id)
 		}
 	}
-	slices.Sort(detached)
-	for _, id := range detached {
+	slices.Sort(due)
+	for _, id := range due {
 		t.postRoute(t.people[id])
 	}
 }
 
+// lacksSignalling also holds if she has not acted on her route. A session can outlast its client's connection by many seconds.
+func (t *transports) lacksSignalling(p *person) bool {
+	now := t.clock()
+	if len(p.sessions) == 0 {
+		return now-max(t.since, p.detachedAt) >= postAfter
+	}
+	lacksStandby := t.appointment != 0 && p.knownStandby != t.appointment && now-t.appointed >= postAfter
+	return now-p.routed >= postAfter && (lacksStandby || p.confirm || p.relayed)
+}
+
 func (t *transports) postRoute(p *person) {
-	unsignalled := len(p.sessions) == 0 && t.clock()-max(t.since, p.detachedAt) >= postAfter
 	// A relay follows the room by itself, and passes on no check that could confirm an SSRC.
-	if !unsignalled || !p.connected() || p.peer.Transport.Relayed || !t.state.Member(p.id).GetCredentials().GetTransport().GetRoutesInMedia() {
+	if !p.connected() || p.peer.Transport.Relayed || !t.state.Member(p.id).GetCredentials().GetTransport().GetRoutesInMedia() {
 		return
 	}
 	message, _ := proto.Marshal(&signalpb.ServerMessage{Epoch: t.epoch, Kind: &signalpb.ServerMessage_Route{Route: t.route(p)}}) // A route has nothing that could fail.

@@ -71,6 +71,8 @@ type transports struct {
 	standby *logpb.Worker
 	// appointment is the standby's number in Routes, or 0, and appointments counts those so far.
 	appointment, appointments uint64
+	// appointed is when the standby was named.
+	appointed time.Duration
 	// lineage is the last of the store's that the room has run in.
 	lineage uint64
 }
@@ -158,7 +160,7 @@ func (t *transports) setStandby(standby *logpb.Worker) {
 		t.appointment = 0
 	} else if news {
 		// A worker that is named a second time may have forgotten its pairs.
-		t.appointment, t.appointments = standby.Id+t.appointments, t.appointments+1
+		t.appointment, t.appointments, t.appointed = standby.Id+t.appointments, t.appointments+1, t.clock()
 	}
 	t.standby = standby
 	if !news || t.phase != Running {
@@ -184,8 +186,19 @@ func (t *transports) rotated(p *person, ssrcs []uint32, confirm bool) {
 	p.ssrcs, p.confirm = ssrcs, confirm
 	if news {
 		t.tell(p, t.route(p))
-		t.postRoute(p)
+		if len(p.sessions) == 0 && t.lacksSignalling(p) {
+			t.postRoute(p)
+		}
 	}
+}
+
+func (t *transports) confirmed(p *person, confirm *signalpb.Confirm) {
+	if confirm.Standby != 0 {
+		p.knownStandby = confirm.Standby
+		return
+	}
+	p.peer.Confirm(confirm.Ssrcs)
+	t.renew(p, confirm.Spent)
 }
 
 func (t *transports) sequenced(p *person, sequence uint32) {

@@ -469,7 +469,7 @@ export class Call {
 
   /** With signalling, a route that came in the media may be older than the last that came that way. */
   #posted({ epoch, kind }: ServerMessage): void {
-    if (this.#attached || kind.case !== "route") return;
+    if (kind.case !== "route" || (this.#attached && epoch <= (this.owner?.epoch ?? 0n))) return;
     this.session?.noteRoute(kind.value);
     this.media?.posted(epoch, kind.value);
   }

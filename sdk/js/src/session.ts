@@ -72,6 +72,8 @@ export class Session {
   #attachment: Attached | undefined;
   #position = 0n;
   #newestRoute: Route | undefined;
+  /** The last that was confirmed under the present attachment. */
+  #confirmedStandby = 0n;
   /** What the gateway has said, and what the listener was told. */
   #waiting: Waiting | undefined;
   #toldWaiting: Waiting | undefined;
@@ -320,7 +322,7 @@ export class Session {
       this.#end(gone("ended"), "no");
       return;
     }
-    this.#attachment = attached;
+    [this.#attachment, this.#confirmedStandby] = [attached, 0n];
     this.#store = attached.store || this.#store;
     if (attached.roster) [this.#position, this.#life] = [attached.roster.position, attached.roster.life];
     this.#requests.attached(attached.attachment);
@@ -332,7 +334,13 @@ export class Session {
   }
 
   #route(route: Route): void {
-    if (this.noteRoute(route)) this.listener.route(route);
+    if (!this.noteRoute(route)) return;
+    this.listener.route(route);
+    // That spares the owner from sending the route in the media too.
+    if (route.standby && route.standby !== this.#confirmedStandby) {
+      this.#confirmedStandby = route.standby;
+      this.send({ case: "confirm", value: { standby: route.standby } });
+    }
   }
 
   /** Keeps a route for the next resume, and tells whether it is news. A probe's first may be older than what the last connection brought meanwhile. */
