@@ -120,3 +120,17 @@ func TestALeapOfTheRoundTripIsReportedOnlyIfItLasts(t *testing.T) {
 		}
 	})
 }
+
+func TestAStandbyThatHasTakenOverNoLongerExcusesASilentGateway(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.nameStandby(1)
+		r.nominate(2, workerOf(2))
+		r.attach(2, true)
+		first := r.conn()
+		r.step(func(time.Duration) { r.transport.ice.checkAt = 0 })
+		r.set(true, 0)
+		if took := r.until(func() bool { return r.conn() != first }); took > idleInterval+silence+20*time.Millisecond {
+			t.Errorf("it took %v", took)
+		}
+	})
+}

@@ -70,7 +70,9 @@ func (s *standby) restart(now time.Duration) {
 }
 
 // covered reports that a standby could nominate the client with no gateway, and that nothing plays meanwhile.
-func (t *transport) covered(now time.Duration) bool { return t.standby.paired && t.ice.idle(now) }
+func (t *transport) covered(now time.Duration) bool {
+	return t.standby.paired && t.standby.route != nil && t.ice.idle(now)
+}
 
 // took reports whether a new owner's route leads to the standby, which has a pair to nominate.
 func (s *standby) took(route *signalpb.Route) bool {

@@ -121,6 +121,8 @@ type Placer struct {
 	unseen need
 	// stormAt is when a worker last failed with people on it.
 	stormAt time.Time
+	// gatewaySilent is when a gateway that may still have people was last heard, or zero.
+	gatewaySilent time.Time
 	// lastDrain is when a worker was last seen draining.
 	lastDrain   time.Time
 	nextBalance time.Time

@@ -16,6 +16,8 @@ import (
 const (
 	// settleTime lets a handoff finish before the same room has another.
 	settleTime = time.Second
+	// GatewayLeftWithin is how long somebody who needs nothing from a silent gateway takes to leave it: two beats of her client's.
+	GatewayLeftWithin = 10 * time.Second
 	// stuckRetry is how soon a drain that found no space looks again.
 	stuckRetry = 250 * time.Millisecond
 	// youthBonus is how much fuller than its elders a worker that has just
@@ -229,5 +231,10 @@ func (p *Placer) handOver(from *worker, why string) {
 
 // awaitsClients reports whether a room's clients may still be checking their path to its destination. Those on a sick worker do not wait for that.
 func (p *Placer) awaitsClients(r *room) bool {
-	return r.Participants > 0 && !r.owner.Sidelined() && p.now.Sub(r.standbySince) < r.owner.canWait(p.now, standbyLead)
+	checking := p.now.Sub(r.standbySince) < r.owner.canWait(p.now, standbyLead)
+	untold := r.standbySince.After(p.gatewaySilent) && p.now.Sub(p.gatewaySilent) < r.owner.canWait(p.now, GatewayLeftWithin)
+	return r.Participants > 0 && !r.owner.Sidelined() && (checking || untold)
 }
+
+// GatewaySilentSince takes when a gateway that has fallen silent was last heard, or zero if none has. Its people have been told of no standby since.
+func (p *Placer) GatewaySilentSince(heard time.Time) { p.gatewaySilent = heard }

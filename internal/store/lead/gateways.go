@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -51,6 +52,20 @@ func (t *Term) heardGateways() []string {
 	}
 	slices.Sort(own)
 	return slices.Compact(own) // One that has used a tunnel has two links.
+}
+
+// gatewayLate is a little more than the time between a gateway's answers, and less than a planned move waits for its clients.
+const gatewayLate = 750 * time.Millisecond
+
+// silentGateway returns when a gateway that is late, and may still have people, was last heard. It is the earliest such time, or zero.
+func (t *Term) silentGateway() (heard time.Time) {
+	for _, gateway := range t.directory.gateways {
+		silence := t.now.Sub(gateway.heard)
+		if silence >= gatewayLate && silence < placement.GatewayLeftWithin && (heard.IsZero() || gateway.heard.Before(heard)) {
+			heard = gateway.heard
+		}
+	}
+	return heard
 }
 
 // sight passes on a gateway's report. Its clients' word counts wherever they are connected.

@@ -259,6 +259,7 @@ func (t *Term) Seal(view []health.Observation, quorum int, force bool) []byte {
 	t.releaseHeld()
 	t.notice.renew(t.now, view)
 	t.Placer.Health.SetGateways(t.heardGateways())
+	t.Placer.GatewaySilentSince(t.silentGateway())
 	r.Plan = t.Placer.Step(t.now, view, quorum)
 	t.claimMoves()
 	t.sendPreloads(r.Preloads)
