@@ -39,6 +39,17 @@ Parity stops when half of a block of indexes is gone, so that a store outage rol
 
 ## What each change gains
 
+Each cell is one run of the simulator on four cores. The first has 160 far people and two pauses, and the second 236 people, a third in each group, and four pauses.
+
+| | Far: gap p50 / p99, and freezes | Mixed: gap p50 / p99, and freezes |
+| --- | --- | --- |
+| No parity | Not run | 266 / 770, and 3,014 |
+| Toward viewers. A mistake kept the publishers' parity from being used | 378 / 602, and 1,596 | 250 / 612, and 2,416 |
+| **Both legs** | 371 / 445, and 820 | Not run |
+
+In the last run, parity mended 85% of the losses toward viewers and 86% of those from publishers. Many of the rest came in the first seconds, before a loss had been reported.
+The worker refused 46 of 1,117 packets that it had brought back, which was not traced.
+
 In virtual time, a viewer who is 220 ms away and loses 0.5% had 17 to 36 freezes in 20 s without parity (20 seeds), and 0 to 8 with it (250 seeds).
 
 The next table has 230 near people as in `real-storm`, and six pauses a run. Cells are p50 / p99, with the time until the claim in brackets, since that differs by run.
@@ -66,6 +77,10 @@ Resuming with no keyframe nearly halves the freezes, and still costs the p99, [a
 | No parity, 45 s | 0 / 2 | 28.4 / 26.7 | 464 / 455 | |
 | Downlink, 45 s | 1 / 1 | 29.0 / 29.0 | 459 / 450 | 10%; 0 |
 | Both legs, 30 s, on crowded cores | 0 / 0 | 29.5 / 26.6 | 464 / 453 | 10%; 15% |
+| VP9 with no parity, 50 s, on crowded cores | 0 / 0, and 0 / 11 waits of over 150 ms | 29.0 / 14.5 | 467 / 503 | |
+| VP9 with both legs, at the same time | 2 / 0, and 2 / 1 such waits | 29.4 / 14.8 | 425 / 491 | 10%; 12% |
 
-No picture was spoilt. **Between crashes, browsers gain far less than the simulator shows.** They hide a retransmission behind a buffer of a round trip, and keep that buffer with parity too. Their temporal layers also let most losses cost one frame.
+No picture of VP8 was spoilt. With VP9, two to seven a viewer had an unreadable stamp, with parity and without. That was not traced, and fails the measurement.
+
+**Between crashes, browsers gain far less than the simulator shows.** They hide a retransmission behind a buffer of a round trip, and keep that buffer with parity too. Their temporal layers also let most losses cost one frame.
 Both send parity that the worker can use. It brought back 23 of their 66 lost packets, probably because they protect only the base layer. The Go client protects every frame.
