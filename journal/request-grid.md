@@ -16,4 +16,4 @@ Clocks that differ cost only some of the gain. A small gateway holds nothing, si
 The machine was a fifth quicker in the last of those runs. Divided by the clients' own CPU, workers took 1.24 to 1.31 with no grid, 0.95 to 0.97 with one, and 1.00 to 1.05 with phases.
 
 We expected the phases to win, by sparing the gateways and the store a burst. They lost, because the burst is what lets the store commit all workers' writes in one batch. So a worker's CPU falls by a quarter and the store's by a sixth, for 10 ms on the median acknowledgement.
-The phases are in the commit "Gather a busy gateway's requests on a grid for each worker", and the next one removes them.
+Commit df450bb3 has the phases, and 8cd64212 removes them.

@@ -59,3 +59,8 @@ These are all the runs of `brownout-and-kill` with a third of its people, on fiv
 
 The last two were switches in a throwaway build. Quicker accepts let in more redials, which take the CPU that joins need. Urgent handshakes gained a little more, but would let anybody without a token compete with a takeover's routes.
 What is left is the redials themselves.
+
+## What a join costs
+
+5,944 people joined two workers within 12 s, through one gateway with TLS, on four shared cores. Less an idle cluster's CPU, the servers spent 3.0 ms on each in two runs, and b198e301's spent 3.0 and 2.8. That is 1.4 for the worker, 1.3 for the gateway and 0.25 for the store. So an earlier 4.8 ms came from another method or machine, and nothing has been gained since.
+A third of the worker's part is DTLS, a third of the gateway's is TLS, and a fifth of the gateway's is sends. Nothing else is over a tenth. We left both handshakes alone: P-256 in place of X25519 would save about 0.1 ms by estimate, and dropping ML-KEM about as much, at a price in security.
