@@ -107,6 +107,12 @@ func AppendPLI(buf []byte, sender, media uint32) []byte {
 	return end(be.AppendUint32(begin(buf, formatPLI, typePayload, sender), media), len(buf))
 }
 
+// AppendResync asks for a sender report at once (RFC 6051).
+func AppendResync(buf []byte, sender, media uint32) []byte {
+	const formatResync = 5
+	return end(be.AppendUint32(begin(buf, formatResync, typeTransport, sender), media), len(buf))
+}
+
 const secondsFrom1900To1970 = 2208988800
 
 // NTP converts a time since 1970 to NTP's 32.32 fixed point.

@@ -80,6 +80,7 @@ type upstream struct {
 	in       *inbound
 	timeline timeline
 	clock    clock
+	resync   resync
 	losses   feedback.Losses
 	// forsaken is the run's last hole that was given up as the uplink overflowed, or 0.
 	forsaken uint64

@@ -314,6 +314,9 @@ func (l *layer) admit(p *Packet, now time.Duration) {
 		l.noteParameterSets(p)
 	}
 	p.Captured = l.clock.captured(p.Timestamp, t.rate, p.Index >= l.next && len(p.Payload) > 0, now)
+	if t.audio() && p.Index >= l.next && len(p.Payload) > 0 {
+		l.keepInStep(p, now)
+	}
 	if p.info.Key && t.screen() && p.Index >= l.next {
 		l.losses = feedback.Losses{} // Their repairs would go ahead of the keyframe, which makes them needless.
 	}
@@ -382,5 +385,6 @@ func (u *uplink) senderReport(packet feedback.Packet, now time.Duration) {
 	in.noteReport(sent, packet.SenderPackets(), now)
 	if l := in.layer; l != nil && l.in == in {
 		l.clock = clock{timestamp + l.timeline.shift.timestamp, sent + u.ntpOffset}
+		l.resync.noteReport()
 	}
 }
