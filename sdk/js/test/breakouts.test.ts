@@ -92,7 +92,7 @@ test("on the meeting page a host keeps the chat, brings a viewer on stage, and o
   expect(await pressed(bob)).toEqual(["microphone", "camera"]);
 });
 
-test("a host sees her breakouts and calls them back, and finds her recording", async () => {
+test("a host sees her breakouts and calls them back, and finds her recording, through a kill", async () => {
   const ada = await host("workshop");
   const bob = await enter("room=workshop&invited", "Bob");
   await connected(bob);
@@ -113,6 +113,7 @@ test("a host sees her breakouts and calls them back, and finds her recording", a
   await bob.locator("#enter").click();
   await connected(bob);
   expect(await texts(bob, "#title")).toEqual(["workshop group 2"]);
+  await rig.cluster.dev.fault("kill", JSON.parse(rig.cluster.rooms("show", "workshop", "--json")).worker);
   await ada.locator("#recall").click();
   await expect.poll(() => texts(bob, "#title")).toEqual(["workshop"]);
   await expect.poll(() => texts(ada, "#groups li")).toEqual([]);

@@ -101,6 +101,21 @@ const commands: Record<string, (word: string) => unknown> = {
     }
     say("lost", lost);
   },
+  rest: async () => {
+    for (const track of me.trackPublications.values()) await me.unpublishTrack(track.sid ?? "");
+    say("resting");
+  },
+  bytes: async () => {
+    const { publisherStats, subscriberStats } = await room.getRtcStats();
+    let [up, down] = [0n, 0n];
+    for (const { stats } of [...publisherStats, ...subscriberStats]) {
+      if (stats.case !== "transport") continue;
+      up += stats.value.transport?.bytesSent ?? 0n;
+      down += stats.value.transport?.bytesReceived ?? 0n;
+    }
+    say("up", up);
+    say("down", down);
+  },
   leave: () => room.disconnect(),
 };
 for await (const line of createInterface(process.stdin)) {
