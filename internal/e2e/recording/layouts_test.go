@@ -75,6 +75,10 @@ func TestALayoutIsChangedWhileRecordingAndOutlastsTheRecorder(t *testing.T) {
 		if got := strings.ReplaceAll(scenes(colours), "-", ""); got != "rb" && got != "rbb" || colours[len(colours)-1] == '-' || r.Layout != "grid" {
 			t.Errorf("%s shows %q, and has the layout %q", r.Format, scenes(colours), r.Layout)
 		}
+		// If the encoder lost a few bytes of its input, her tile would come round to the far edge.
+		if edge := scenes(lookAt(t, filepath.Join(r.Location, r.Files[0].Name), 0.975, 0.5)); strings.Contains(edge, "r") {
+			t.Errorf("the right edge of %s shows %q", r.Format, edge)
+		}
 	}
 }
 

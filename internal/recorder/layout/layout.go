@@ -18,6 +18,8 @@ const (
 	renameAfter = 3 * time.Second
 	// A layer will do for a tile that enlarges it by no more than stretch.
 	stretch = 1.1
+	// A layer that is oversize times as high as its tile is drawn at half its rate.
+	oversize = 3
 )
 
 // Tile is one person's place in the picture, or a screen's.
@@ -29,6 +31,8 @@ type Tile struct {
 	Layer int
 	// Speaking marks the speaker among equals.
 	Speaking bool
+	// HalfRate says that every second frame will do. It is for a listener whose camera has no layer near the tile's size, and so costs most to draw.
+	HalfRate bool
 }
 
 // Scene is the whole picture.
@@ -167,9 +171,15 @@ func (d *Director) faces(people []*person, places []image.Rectangle) (scene Scen
 	for i, p := range people {
 		tile := tileOf(p, p.camera, places[i])
 		tile.Speaking = p.Id == d.speaker && len(people) > 1
+		tile.HalfRate = p.Id != d.speaker && dwarfs(p.camera, tile)
 		scene = append(scene, tile)
 	}
 	return scene
+}
+
+func dwarfs(track *signalpb.Track, tile Tile) bool {
+	layers := track.GetLayers()
+	return len(layers) > 0 && int(layers[tile.Layer].Height) >= oversize*tile.Dy()
 }
 
 func tileOf(p *person, track *signalpb.Track, place image.Rectangle) Tile {

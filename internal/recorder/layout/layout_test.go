@@ -81,3 +81,15 @@ func TestWhoIsShownAndInWhichLayer(t *testing.T) {
 	}
 	expect("a little later", recording.Single, 106, 7000, "Robert:300/2")
 }
+
+func TestOnlyAListenerWithNoFittingLayerIsDrawnAtHalfTheRate(t *testing.T) {
+	d, roster := Director{Canvas: hd}, meeting(9)
+	for _, camera := range []int{1, 3} {
+		roster.Tracks[camera].Layers = roster.Tracks[camera].Layers[2:]
+	}
+	for _, tile := range d.Direct(recording.Grid, roster, 101, time.Now()) {
+		if tile.HalfRate != (tile.Name == "p2") {
+			t.Errorf("%s is drawn at half the rate: %v", tile.Name, tile.HalfRate)
+		}
+	}
+}

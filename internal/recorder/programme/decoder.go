@@ -24,11 +24,12 @@ import (
 const (
 	// decodePatience is how long a picture is waited for, once ffmpeg has read all frames. A damaged frame never yields one.
 	decodePatience = 700 * time.Millisecond
-	// picturesAhead lets the decoder work while the encoder is fed.
-	picturesAhead = 2
+	// picturesAhead lets the decoder work through a batch of frames without a stop.
+	picturesAhead = 2 * batchFrames
 )
 
-// decoder is an ffmpeg that turns a track's frames into pictures of one size. A frame's number stands in for its time.
+// decoder is an ffmpeg that turns a track's frames into pictures of one size. Twice a frame's number stands in for its time,
+// plus one if no picture is wanted of it.
 type decoder struct {
 	size image.Point
 	stop context.CancelFunc
@@ -63,7 +64,7 @@ func startDecoder(ctx context.Context, program string, codec signalpb.Codec, siz
 	// The flags before the input make ffmpeg put each picture out at once, which a still screen needs. A picture's number goes to a pipe of its own.
 	args := strings.Fields(fmt.Sprintf(`
 		-probesize 32 -analyzeduration 1 -fflags +noparse+nofillin -flags low_delay -threads 1 -max_pixels 33177600 -copyts -f ivf -i pipe:3
-		-filter_threads 1 -vf scale='clip(2*round(%[2]d*a/2),2,%[1]d)':'clip(2*round(%[1]d/a/2),2,%[2]d)':flags=area,format=yuv420p,pad=%[1]d:%[2]d:-1:-1,setsar=1,metadata=add:k:v,metadata=print:direct=1:file=pipe\\:5
+		-filter_threads 1 -vf select='not(mod(pts,2))',scale='clip(2*round(%[2]d*a/2),2,%[1]d)':'clip(2*round(%[1]d/a/2),2,%[2]d)':flags=area,format=yuv420p,pad=%[1]d:%[2]d:-1:-1,setsar=1,metadata=add:k:v,metadata=print:direct=1:file=pipe\\:5
 		-fps_mode passthrough -enc_time_base 1:1000 -threads 1 -flush_packets 1 -f rawvideo pipe:4`, size.X, size.Y))
 	d := &decoder{size: size, sent: first - 1, unwritten: [][]byte{ivfHeader(codec)}, more: make(chan struct{}, 1), pictures: make(chan picture, picturesAhead)}
 	ctx, d.stop = context.WithCancel(ctx)
@@ -88,10 +89,14 @@ func ivfHeader(codec signalpb.Codec) []byte {
 }
 
 // decode queues the next frame.
-func (d *decoder) decode(frame []byte) {
+func (d *decoder) decode(frame []byte, wanted bool) {
 	d.sent++
 	d.queued = append(d.queued, time.Now())
-	header := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(nil, uint32(len(frame))), uint64(d.sent))
+	stamp := 2 * uint64(d.sent)
+	if !wanted {
+		stamp++
+	}
+	header := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(nil, uint32(len(frame))), stamp)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.unwritten = append(d.unwritten, append(header, frame...))
@@ -141,6 +146,7 @@ func (d *decoder) read(ctx context.Context, output, numbers io.Reader) {
 		if _, err := fmt.Sscanf(lines.Text(), "frame:%d pts:%d", new(int), &next.number); err != nil {
 			continue
 		}
+		next.number /= 2
 		if _, err := io.ReadFull(output, data); err != nil {
 			return
 		}

@@ -45,7 +45,7 @@ func startEncoder(ctx context.Context, cfg Config, first int) (*encoder, error) 
 	args := strings.Fields(fmt.Sprintf(`
 		%[1]s -f rawvideo -pixel_format yuv420p -video_size %[2]dx%[3]d -framerate %[4]d -i pipe:3
 		%[1]s -f f32le -ar %[5]d -ac %[6]d -i pipe:4
-		-filter_threads 1 -threads 4 -c:v libx264 -preset veryfast -tune zerolatency -x264-params sliced-threads=0 -crf 23 -maxrate %[7]dk -bufsize %[8]dk -sc_threshold 0
+		-filter_threads 1 -threads 4 -c:v libx264 -preset superfast -tune zerolatency -x264-params sliced-threads=0 -crf 24 -maxrate %[7]dk -bufsize %[8]dk -sc_threshold 0
 		-af atrim=start_sample=%[9]d,alimiter=level=disabled -c:a aac -aac_coder fast -b:a 128k`,
 		atOnce, cfg.width(), cfg.Height, frameRate, sampleRate, channels, kilobits, 2*kilobits, aacFrame))
 	if cfg.URL == "" {
@@ -64,6 +64,7 @@ func startEncoder(ctx context.Context, cfg Config, first int) (*encoder, error) 
 	if err != nil {
 		return nil, err
 	}
+	ffmpeg.Widen(pipes[0])
 	return &encoder{Config: cfg, process: process, video: pipes[0], audio: pipes[1], output: pipes[2]}, nil
 }
 

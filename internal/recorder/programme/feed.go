@@ -17,6 +17,11 @@ const (
 	longestReplay = 2 * frameRate
 	// mostUnshown frames in a row may yield no picture, before the track counts as missing.
 	mostUnshown = 10
+	// A decoder gets its frames in batches of about batchFrames, which it decodes while its last pictures are still in the CPU's cache.
+	// A batch goes when its first frame is due within batchLead.
+	batchFrames, batchLead = 15, 400 * time.Millisecond
+	// At half the rate, a frame is left out only if the next comes within shortGap.
+	shortGap = 50 * time.Millisecond
 	// A track gets a new decoder at most every restartEvery, and is asked for a keyframe at most every askEvery.
 	restartEvery, askEvery = time.Second, 3 * time.Second
 )
@@ -43,6 +48,8 @@ type feed struct {
 	size, due int
 
 	decoder *decoder
+	// halfRate is as in the track's tile.
+	halfRate bool
 	// The decoder's first frame had the number began. One that had failed began at failedAt.
 	began, failedAt int64
 	started, asked  time.Time
@@ -63,7 +70,7 @@ func (f *feed) advance(at time.Time) {
 			needed = f.due
 		}
 	}
-	f.send()
+	f.send(at)
 	if f.size > mostKept && needed == 0 && f.due > longestReplay {
 		needed = f.due - 1
 	}
@@ -73,10 +80,19 @@ func (f *feed) advance(at time.Time) {
 	f.frames, f.first, f.due = slices.Delete(f.frames, 0, needed), f.first+int64(needed), f.due-needed
 }
 
-// send gives the decoder all frames that it lacks, so that their pictures are ready when their times come.
-func (f *feed) send() {
-	for f.decoder != nil && f.decoder.sent < f.first+int64(len(f.frames))-1 {
-		f.decoder.decode(f.frames[f.decoder.sent+1-f.first].data)
+// send gives the decoder all frames that it lacks once the first is nearly due, so that their pictures are ready when their times come.
+func (f *feed) send(at time.Time) {
+	if f.decoder == nil {
+		return
+	}
+	unsent := f.frames[f.decoder.sent+1-f.first:]
+	if len(unsent) == 0 || unsent[0].at.Sub(at) > batchLead {
+		return
+	}
+	for i, frame := range unsent {
+		followed := i+1 < len(unsent) && unsent[i+1].at.Sub(frame.at) < shortGap
+		spare := f.halfRate && followed && !frame.key && f.decoder.sent%2 == 0
+		f.decoder.decode(frame.data, !spare)
 	}
 }
 
@@ -89,7 +105,7 @@ func (f *feed) fit(size image.Point, at time.Time) {
 	case replayable && at.Sub(f.started) >= restartEvery:
 		f.stop()
 		f.decoder, f.began, f.started = startDecoder(f.ctx, f.FFmpeg, f.frames[0].codec, size, f.first), f.first, at
-		f.send()
+		f.send(at)
 	case !replayable && at.Sub(f.asked) >= askEvery && !slices.ContainsFunc(f.frames[f.due:], func(v videoFrame) bool { return v.key }):
 		f.asked = at
 		select {

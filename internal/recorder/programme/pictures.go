@@ -103,6 +103,7 @@ func (p *pictures) at(at time.Time) []byte {
 	now := p.cues[0]
 	for _, tile := range now.scene { // New decoders start side by side.
 		if f := p.feeds[tile.Track]; f != nil {
+			f.halfRate = tile.HalfRate
 			f.fit(tile.Size(), at)
 		}
 	}
