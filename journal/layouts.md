@@ -43,9 +43,27 @@ Nine cameras and nine open microphones for 15 s, in cores, with the start and th
 | Only 720p | Grid | 1.23 | 1.11 |
 | | Speaker | 0.97 | 0.79 |
 
-So the aim is met with simulcast, and missed by a tenth without it. The runs differ by more than the change explains. Alone, 15 s of one 720p track took 0.66 s to decode, and with scaling 0.71 s (fast bilinear), 0.75 (area), 0.82 (bilinear) or 0.97 (bicubic).
-Fast bilinear skips pixels, so it was not taken. Nor was x264's `superfast`, which saved 0.04 cores and made the file 23% larger.
+So at first the aim was met with simulcast, and missed by a tenth without it. The runs differ by more than the change explains. Alone, 15 s of one 720p track took 0.66 s to decode, and with scaling 0.71 s (fast bilinear), 0.75 (area), 0.82 (bilinear) or 0.97 (bicubic).
+Fast bilinear skips pixels, so it was not taken. Nor, then, was x264's `superfast`, which saved 0.04 cores and made the file 23% larger.
+
+### Cameras with no simulcast
+
+In a grid of nine, decoding took about 0.45 cores, encoding 0.3, scaling 0.13, the recorder itself 0.15, and starting a dozen ffmpegs 0.06 of so short a recording.
+
+| Change | Gain in cores | Price | Taken |
+| --- | --- | --- | --- |
+| Listeners' tiles at half the rate, if their layer is three times too high | 0.09 to 0.13 | Less smooth faces, never the speaker's | Yes |
+| x264's `superfast` at CRF 24 | 0.06 to 0.19 | Files are up to a fifth larger | Yes |
+| Frames go to a decoder in batches of half a second | 0.03 to 0.05 | A second of pictures in memory | Yes |
+| A wider pipe to the encoder | Within the noise | None | Yes |
+| One thread for the encoder | 0.01 | 1080p needs more | No |
+| No loop filter in the decoders | About 0.12 | The error builds up: 49 dB at first, and 36 dB after 10 s of real faces | No |
+| Scaling from every second line | Up to 0.06 | It blurs a camera that has lowered its size, and ffmpeg's filter cannot tell | No |
+
+The first three and the encoder's threads were each measured by themselves, three times on an idle EPYC, where the first version took 1.14 to 1.40 cores, and four copies of the new one side by side 1.02 to 1.15.
+On the busy Xeon, in turns, the first version took 1.04, 1.04 and 1.24 cores, and the new one 0.85, 1.07 and 0.98. So the aim is now about met there, with no margin. What is left is mostly the decoding of 270 frames of 720p a second.
 
 ## Wrong guesses
 
 - We cut to a new scene as soon as it was chosen. A shared screen's card then flashed up before its first frame. A scene now waits up to 0.7 s for its new tracks, which the programme's delay hides.
+- ffmpeg's `-avioflags direct` was to save a copy of each picture. On the encoder's input it lost the first bytes, so every picture was shifted sideways and its colours further. All tests passed, and only a look at the frames showed it. A test now watches the edge.

@@ -14,6 +14,8 @@ The simulator hid this, since its people sent sound only while they talked.
 | The gate in the worker | 50 | 0 | It saves nothing on the uplink |
 | Both, as built | 5 | 0 | |
 
+In the simulator, six rooms of eight with every microphone open and no DTX, and a new talker every 4 s, got 6,303 packets a second before and 3,460 with the gate. Of those, 1,360 were the 2 s after each turn.
+
 ## The gate
 
 A fixed threshold would have been one line. But noise lies anywhere from -75 to -55 dBov, and so does a distant voice. So each track's noise is learnt from its levels, and anything at -50 dBov or above always passes.
