@@ -80,7 +80,16 @@ Resuming with no keyframe nearly halves the freezes, and still costs the p99, [a
 | VP9 with no parity, 50 s, on crowded cores | 0 / 0, and 0 / 11 waits of over 150 ms | 29.0 / 14.5 | 467 / 503 | |
 | VP9 with both legs, at the same time | 2 / 0, and 2 / 1 such waits | 29.4 / 14.8 | 425 / 491 | 10%; 12% |
 
-No picture of VP8 was spoilt. With VP9, two to seven a viewer had an unreadable stamp, with parity and without. That was not traced, and fails the measurement.
+No picture of VP8 was spoilt. With VP9, two to seven a viewer had an unreadable stamp, with parity and without. They come with no loss too, from a block that the encoder leaves stale, and fail the measurement.
 
 **Between crashes, browsers gain far less than the simulator shows.** They hide a retransmission behind a buffer of a round trip, and keep that buffer with parity too. Their temporal layers also let most losses cost one frame.
 Both send parity that the worker can use. It brought back 23 of their 66 lost packets, probably because they protect only the base layer. The Go client protects every frame.
+
+`resume.measure.ts` paused the worker ten times in each call, 220 ms away with 2% lost each way, in VP8 and on a busy machine. The builds took turns. Cells are the video gap's median and its worst, in ms.
+
+| | Chromium | Firefox |
+| --- | --- | --- |
+| With parity | 350, 600; 301, 334 | 334, 700; 334, 566 |
+| Without | 317, 417; 334, 547 | 334, 801; 334, 467 |
+
+**That shows no gain at a crash.** Twenty trials cannot show a p99, and at 2% a group often loses two packets. So the simulator's gain is not yet confirmed in browsers. The smaller keyframe was not timed in them at all.
