@@ -199,6 +199,7 @@ These are the decisions that the rest builds on, in the order in which to read t
 - [Trying to break the fixes of bugs 600 to 616](outside-check.md)
 - [Checking new shards, cheap links, recording and LiveKit's clients from outside](outside-check-of-growth.md)
 - [Checking the first stages of version 6 from outside](outside-check-of-version-6.md)
+- [Checking agents, cells, parity and the last fixes from outside](outside-check-of-agents-and-cells.md)
 - [Keeping the probes in step](probes.md)
 - [The order of the tests, and their queue](test-stages.md)
 - [Telling the machine's gaps from lantern's](fair-verdict.md)
