@@ -12,3 +12,5 @@ The first change alone was not enough behind a proxy, where a dial shows only th
 **Cost.** A replacement whose old machine is silent waits 0.3 s longer.
 
 **Test.** `member.TestASecondNodeOfOneNameIsRefusedAcrossRegions` failed before.
+
+**The same wait kept followers unready.** Behind `lantern sim`'s proxies, with a round trip of 270 ms, they voted after 3.3 s and were still not ready after two minutes. Their check that they reach each other now has the 500 ms too.

@@ -20,8 +20,9 @@ const reachEvery = 100 * time.Millisecond
 // errSuperseded travels as text, at the end of the leader's refusal.
 var errSuperseded = errors.New("another machine has taken this node's place; stop one of the two")
 
-// rivalTimeout is longer than a survey's, since a rival's silence is taken for its absence.
-const rivalTimeout = 500 * time.Millisecond
+// reachTimeout is longer than a quick survey. A peer behind a proxy is further away than its dial shows,
+// and taking it for absent would let a rival in, or keep this node unready for ever.
+const reachTimeout = 500 * time.Millisecond
 
 // checkApplicant runs on the leader, before it adds a node. Two machines under one
 // name would otherwise unseat each other for ever.
@@ -35,7 +36,7 @@ func (m *Member) checkApplicant(ctx context.Context, current replication.Members
 	var asking errgroup.Group
 	for _, address := range addresses {
 		asking.Go(func() error {
-			rival, err := m.peers.at(map[string]string{request.Name: address}).ask(ctx, rivalTimeout, request.Name, statusPath, nil)
+			rival, err := m.peers.at(map[string]string{request.Name: address}).ask(ctx, reachTimeout, request.Name, statusPath, nil)
 			if err == nil && rival.ID != request.ID && rival.Phase == running && current.Has(rival.ID) {
 				return fmt.Errorf("%s is running at %s: %w", request.Name, address, errSuperseded)
 			}
@@ -70,7 +71,7 @@ func isSuperseded(refusal error) bool {
 
 // reach returns the voters that answer at the addresses that Raft dials.
 func (m *Member) reach(ctx context.Context, members replication.Members) view {
-	ctx, cancel := context.WithTimeout(ctx, m.peers.within(quickSurvey))
+	ctx, cancel := context.WithTimeout(ctx, m.peers.within(reachTimeout))
 	defer cancel()
 	v := m.peers.at(members.Addresses()).survey(ctx, m.cfg.Name, nil)
 	maps.DeleteFunc(v, func(_ string, s status) bool { return !members.Votes(s.ID) })
