@@ -168,13 +168,16 @@ func TestANameGoesBackToItsEarlierShardIfBothAreRestored(t *testing.T) {
 	g.rooms("", "create", name, "--metadata", "new")
 	g.awaitLogIn(name, 1)
 
-	for _, node := range nodes {
-		g.check(node.Kill())
-		<-node.Exited()
+	// A worker that ran on would hand the new room back to the later shard.
+	worker := g.Process("w1")
+	for _, lost := range append(nodes, worker) {
+		g.check(lost.Kill())
+		<-lost.Exited()
 	}
 	for _, node := range nodes {
 		g.check(errors.Join(node.RollBackDisk(), node.Restart(g.context())))
 	}
+	g.check(worker.Restart(g.context()))
 	g.awaitLogIn(name, 0)
 	g.enter("ada", name, gateway)
 	g.rooms("old", "show", name)
