@@ -50,6 +50,17 @@ Each cell is one run of the simulator on four cores. The first has 160 far peopl
 In the last run, parity mended 85% of the losses toward viewers and 86% of those from publishers. Many of the rest came in the first seconds, before a loss had been reported.
 The worker refused 46 of 1,117 packets that it had brought back, which was not traced.
 
+The mixed scenario then took turns on a busy machine, with all of this entry's changes and with none of the parity or the smaller keyframe. **It has not been played at full size.**
+
+| | Gap p50 / p99 | Audio p99 | Freezes | Near, Wi-Fi and far people's p95 |
+| --- | --- | --- | --- | --- |
+| With, and void for the generator's lag | 312 / 516 | 420 | 2,294 | 324, 432, 482 |
+| Without | 370 / 815 | 563 | 3,144 | 482, 597, 782 |
+| With | 225 / 434 | 335 | 1,587 | 257, 313, 380 |
+| Without | 263 / 760 | 758 | 2,540 | 299, 399, 757 |
+
+Parity does nothing for audio, so both runs without it met some other delay too, and overstate the gain.
+
 In virtual time, a viewer who is 220 ms away and loses 0.5% had 17 to 36 freezes in 20 s without parity (20 seeds), and 0 to 8 with it (250 seeds).
 
 The next table has 230 near people as in `real-storm`, and six pauses a run. Cells are p50 / p99, with the time until the claim in brackets, since that differs by run.
