@@ -9,3 +9,6 @@ To the worker this looks like a longer delay, so it cannot correct the clock by 
 The first version asked only after it had had a report, and so missed a stall during a takeover.
 
 `TestASenderWhoseSoundHasSlippedIsAskedForAReport` has the rule. In the rig, each stall now moves at most one tone, where it moved two or three. The sound of the first second or so after a stall is still dated early, since a listener hears of the correction with the worker's next report.
+
+The example's test then passed on three busy cores, with every tone within 40 ms of its usual place. It failed once more when two other browser suites and a whole CI run shared those cores: 17 flashes of 44 were 142 to 518 ms off, with no plateau.
+That run kept no signed times, so it is not known whether the sound or the picture was off. A browser that stalls every few seconds would look so, since a report is asked for at most every 2 s.
