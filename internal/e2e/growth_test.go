@@ -157,6 +157,15 @@ func (g *growing) forget(name string) {
 }
 
 func TestANameGoesBackToItsEarlierShardIfBothAreRestored(t *testing.T) {
+	restoreBothShards(t, false, 0, "old")
+}
+
+func TestANameStaysInItsLaterShardIfBothAreRestoredAndItsOwnerRunsOn(t *testing.T) {
+	restoreBothShards(t, true, 1, "new")
+}
+
+// restoreBothShards takes them back to when the first had a name, and checks which has it then, and with what metadata.
+func restoreBothShards(t *testing.T, ownerRunsOn bool, holder int, metadata string) {
 	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 1})
 	name, gateway, nodes := roomOf(1, "moved"), g.Process("g1").SignalURL(), []*cluster.Process{g.extra.Process("s1"), g.Process("s1")}
 	g.rooms("", "create", name, "--metadata", "old")
@@ -167,20 +176,21 @@ func TestANameGoesBackToItsEarlierShardIfBothAreRestored(t *testing.T) {
 	g.forget(name)
 	g.rooms("", "create", name, "--metadata", "new")
 	g.awaitLogIn(name, 1)
+	time.Sleep(time.Second) // The owner hands its room back only if a heartbeat has told it of a lost commit.
 
-	// A worker that ran on would hand the new room back to the later shard.
-	worker := g.Process("w1")
-	for _, lost := range append(nodes, worker) {
-		g.check(lost.Kill())
-		<-lost.Exited()
+	for _, node := range nodes {
+		g.check(node.Kill())
+		<-node.Exited()
+	}
+	if !ownerRunsOn {
+		g.crashAndRestart(g.Process("w1"))
 	}
 	for _, node := range nodes {
 		g.check(errors.Join(node.RollBackDisk(), node.Restart(g.context())))
 	}
-	g.check(worker.Restart(g.context()))
-	g.awaitLogIn(name, 0)
+	g.awaitLogIn(name, holder)
 	g.enter("ada", name, gateway)
-	g.rooms("old", "show", name)
+	g.rooms(metadata, "show", name)
 }
 
 func TestARestoredShardYieldsANameThatItHadPassedOn(t *testing.T) {

@@ -8,8 +8,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/link/memnet"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -24,10 +26,16 @@ func TestAJoinThatIsRefusedAsFullLeavesALogLine(t *testing.T) {
 	defer func(before *slog.Logger) { slog.SetDefault(before); _ = log.Close() }(slog.Default())
 	slog.SetDefault(slog.New(slog.NewTextHandler(log, nil)))
 
-	r := newRig(t, 0)
-	c := r.dial()
-	c.join(r.sign(token.Claims{Room: "standup", Identity: "ada"}), false)
-	c.closed(signalpb.Error_CODE_FULL)
+	synctest.Test(t, func(t *testing.T) { // Not inRig, since the logger is the whole process's.
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		r := startRig(t, new(memnet.Network), 1)
+		time.Sleep(time.Second) // Until it hears a worker, the gateway gives that as the reason.
+		r.store.full.Store(true)
+		c := r.dial()
+		c.join(r.sign(token.Claims{Room: "standup", Identity: "ada"}), false)
+		c.closed(signalpb.Error_CODE_FULL)
+		time.Sleep(time.Second) // The line may follow the answer.
+	})
 
 	written, err := io.ReadAll(io.NewSectionReader(log, 0, 1<<20))
 	if want := `msg="join refused" room=standup identity=ada code=full`; err != nil || !strings.Contains(string(written), want) {
