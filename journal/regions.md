@@ -28,6 +28,19 @@ One run each, on a shared machine, with a round trip of 70 ms.
 | Three drains of 20 HD rooms between network namespaces: the longest gap of each | 0.41, 0.41 and 0.57 s, with 4 timeouts | 0.11, 0.12 and 0.12 s, with none |
 | `scenarios/regions.yaml`: gap p99 of three losses | | 667 to 800 ms. In a second run beside other tests, 934 ms pooled and 1,457 at worst |
 
+## Against the targets
+
+All ran on four cores of a machine that was busy with other tests. Distances are one way.
+
+| Run | Target | 12 ms | 35 ms |
+| --- | --- | --- | --- |
+| A zone of three loses power, between network namespaces, with nine workers and 48 people. Gap p99 of five losses | 1,000 and 1,500 ms | 370 to 640 | 430 to 670 |
+| `regions.yaml`: the worst gap p99 of each of three runs | The same | **1,700, 1,233, 1,670** | 1,067, 932, 1,366 |
+| `regions-drain.yaml`: the longest gap of three drains, in each of three runs | 100 and 150 ms | 78, 79, 78 | 116, 120, **151** |
+
+Only the lost zone's workers were failed, and no drain lost a packet. `regions.yaml` is harder than a region's loss: it names no zones, and pauses three workers at random, so a room can lose its standby too.
+That fits the slow rooms, whose claims came after 0.9 s, but we did not trace them.
+
 ## Not done
 
 - `lantern sim` adds distance by proxies, which do not show TCP's slow start. The seeded simulation adds it to every link between servers, in `TestRandomSchedulesAcrossRegions`.
