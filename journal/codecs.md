@@ -41,7 +41,7 @@ One run each of `sdk/js/test/bytes.measure.ts`: kbit/s with all headers, and lum
 | Tile | VP8 | VP9 or AV1, at the first rates | With the final rates, 15 frames a second and shrinking |
 | --- | --- | --- | --- |
 | 1,280 | 1,596: 41.3 | 1,107: 41.4 | The same rate |
-| 640 | 512: 39.1 | 410: 38.7 | 422: 41.2, beside 504: 40.8 for VP8, both held to 15 frames a second by a busy machine |
+| 640 | 512: 39.1 | 410: 38.7 | 425: 39.1 |
 | 320 | 170: 35.7 | 162: 36.8 | 97: 35.7 |
 | 274 | As 320 | As 320 | 62: 33.3, at 135p |
 | 180 | 170: 35.7 | As 320 | 39: 32.8, at 90p |

@@ -12,10 +12,13 @@ export interface SendLimits {
   maxFramerate?: number;
 }
 
+/** The most frames a second that any track is sent at. */
+export const mostFrames = 60;
+
 // A redundant audio packet holds two frames, and must fit a datagram. A worker takes some 14 Mbit/s of a video track.
 const ranges: Record<string, Record<string, [least: number, most: number]>> = {
   audio: { maxBitrate: [6000, 256_000] },
-  video: { maxBitrate: [30_000, 10_000_000], maxFramerate: [1, 60] },
+  video: { maxBitrate: [30_000, 10_000_000], maxFramerate: [1, mostFrames] },
 };
 
 export function checkLimits(name: string, limits: SendLimits, kind: string): void {

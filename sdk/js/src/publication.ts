@@ -3,7 +3,7 @@ import { CodecChoice, hasCodec, ratesFor, setCodec } from "./codecs.js";
 import { backOff, LanternError } from "./errors.js";
 import { Encryption, type Event, type Track } from "./gen/signalpb/room_pb.js";
 import { type Encoding, fitLayers, outgrows, planLayers, shrinkLowest } from "./layers.js";
-import { checkLimits, limitLayers, type SendLimits } from "./limits.js";
+import { checkLimits, limitLayers, mostFrames, type SendLimits } from "./limits.js";
 import type { Peer } from "./peer.js";
 import { mayStandStill } from "./repeater.js";
 import type { Change } from "./requests.js";
@@ -344,8 +344,11 @@ export class Outlet implements Publication {
       const wanted = index === layers.length - 1 ? this.#demand >> index : this.#demand & (1 << index);
       encoding.active = layer !== undefined && !this.muted && wanted !== 0;
       encoding.scaleResolutionDownBy = (layer ?? this.#sending[index])?.scale ?? 1;
-      const rates = [this.limits.maxFramerate, layer?.framerate].filter((rate) => rate !== undefined);
-      encoding.maxFramerate = rates.length ? Math.min(...rates) : undefined;
+      // Chromium holds a layer with no rate of its own to that of the others.
+      encoding.maxFramerate = Math.min(
+        this.limits.maxFramerate ?? mostFrames,
+        layer?.framerate ?? mostFrames,
+      );
     }
     if (JSON.stringify(parameters.encodings) !== before) await sender.setParameters(parameters);
     if (this.codec.better.length && !hasCodec(sender)) this.codec.giveUp();

@@ -98,6 +98,24 @@ test("a screen is sent in AV1, unless the call is encrypted", async () => {
   }
 });
 
+test.each(["chromium", "firefox"] as const)(
+  "%s halves the frame rate of its thumbnail alone",
+  async (from) => {
+    const room = `frame rates of ${from}`;
+    const [ada, bob] = [await join(from, room, "ada"), await join("chromium", room, "bob")];
+    await resizeTile(bob, 640);
+    await ada.publish({ width: 640, fps: 30 });
+    const rates = async () => {
+      const layers = await ada.stats<RTCOutboundRtpStreamStats>("outbound-rtp", "video");
+      const [small = 0, large = 0] = ["0", "1"].map(
+        (rid) => layers.find((layer) => layer.rid === rid)?.framesPerSecond,
+      );
+      return { thumbnail: small > 0 && small <= 17, large: large >= 22 };
+    };
+    await expect.poll(rates).toEqual({ thumbnail: true, large: true });
+  },
+);
+
 test("an encrypted call refuses AV1", async () => {
   const ada = await join("chromium", "encrypted av1", "ada", { keys: [1] });
   await expect(ada.publish({ ...smallCamera, codec: "av1" })).rejects.toThrow("AV1 cannot be encrypted");

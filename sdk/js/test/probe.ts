@@ -44,7 +44,9 @@ function stampedPicture({ width, fps, busy, background = "#234" }: Camera): Medi
     const stamp = Date.now() % 2 ** stampBits;
     const word = stamp + check(stamp) * 2 ** stampBits;
     for (let cell = 0; cell < cells; cell++) {
-      pen.fillStyle = (word >>> cell) & 1 ? "#fff" : "#000";
+      // A browser's VP9 encoder may leave a block as it was if two cells change places and its mean stays. So neighbours differ.
+      const light = cell % 2 ? "#fff" : "#bbb";
+      pen.fillStyle = (word >>> cell) & 1 ? light : "#000";
       pen.fillRect((cell * width) / cells, 0, width / cells, height / 4);
     }
     pen.fillStyle = background;
