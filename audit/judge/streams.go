@@ -102,11 +102,18 @@ func (r *receiver) receive(d *direction, at moment, p packet, index uint64, payl
 	if len(payload) == 0 {
 		return
 	}
+	rebuilt := false
 	if red := r.s.transport.GetVideoRedPayloadType(); red != 0 && p.payloadType == red {
 		p.payloadType, payload = uint32(payload[0]), payload[1:]
-		if p.payloadType == r.s.transport.GetParityPayloadType() {
+		if p.payloadType != r.s.transport.GetParityPayloadType() {
+			r.keepForParity(p, epoch, payload)
+		} else {
 			r.tally["parity packets"]++
-			return
+			p, payload, rebuilt = r.rebuild(p.ssrc, epoch, payload)
+			if !rebuilt {
+				return
+			}
+			r.tally["packets rebuilt from parity"]++
 		}
 	}
 	vp9, vp9RTX := r.s.transport.GetVp9PayloadType(), r.s.transport.GetVp9RtxPayloadType()
@@ -141,11 +148,11 @@ func (r *receiver) receive(d *direction, at moment, p packet, index uint64, payl
 			f.first, picture, f.data = parseVP8(payload)
 		}
 		f.last, st.video = p.marker, true
-		if !repair && !stale {
+		if !repair && !rebuilt && !stale {
 			st.pictureID.add(at, epoch, picture, 15)
 		}
 	}
-	if !repair && !stale {
+	if !repair && !rebuilt && !stale {
 		st.timestamps.add(at, epoch, p.timestamp, 32)
 	}
 	if !noFrame {

@@ -46,11 +46,13 @@ type receiver struct {
 	newest uint64
 	gate
 	viewer
-	tally map[string]int
+	// protected has the packets that parity may cover.
+	protected map[packetID][]byte
+	tally     map[string]int
 }
 
 func (t *trial) checkMedia(s *session) {
-	r := &receiver{trial: t, s: s, gate: newGate(), viewer: newViewer(), tally: map[string]int{}}
+	r := &receiver{trial: t, s: s, gate: newGate(), viewer: newViewer(), protected: map[packetID][]byte{}, tally: map[string]int{}}
 	for _, keys := range s.keys {
 		r.outbound = append(r.outbound, newDirection(keys, false))
 		r.inbound = append(r.inbound, newDirection(keys[keySize+saltSize:], true))
