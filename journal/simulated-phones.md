@@ -39,3 +39,15 @@ With 900 phones and 100 of our own clients in rooms of ten, on four shared cores
 | Keep the sid's tag | 239 |
 
 The profile is now flat, and its largest part is hops between goroutines. Stepping calls from the gateway's poller would remove those, and has not been tried.
+
+## 2,000 on one gateway
+
+**With media this is not yet measured.** Three runs with 4,501 people overloaded the generator, and are void: the gaps' 99th percentile was 3.9 to 7.5 s, and 13 to 45 calls dropped. `scenarios/bench/livekit-gateway.yaml` now has half the people.
+
+Without its cameras and talkers, and with two workers, two relays and one store node, it ran three times on four shared cores. Every promise held. The 99th percentile of each phone's slowest packet, in ms:
+
+| Fault | Runs |
+| --- | --- |
+| Gateway upgraded | 762, 692, 733 |
+| Gateway killed | 2,069, 1,880, 1,679 |
+| Gateway, worker and relay killed | 2,417, 1,765, 1,675 |
