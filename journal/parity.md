@@ -50,7 +50,7 @@ Each cell is one run of the simulator on four cores. The first has 160 far peopl
 In the last run, parity mended 85% of the losses toward viewers and 86% of those from publishers. Many of the rest came in the first seconds, before a loss had been reported.
 The worker refused 46 of 1,117 packets that it had brought back, which was not traced.
 
-The mixed scenario then took turns on a busy machine, with all of this entry's changes and with none of the parity or the smaller keyframe. **It has not been played at full size.**
+The mixed scenario then took turns on a busy machine, with all of this entry's changes and with none of the parity or the smaller keyframe.
 
 | | Gap p50 / p99 | Audio p99 | Freezes | Near, Wi-Fi and far people's p95 |
 | --- | --- | --- | --- | --- |
@@ -60,6 +60,20 @@ The mixed scenario then took turns on a busy machine, with all of this entry's c
 | Without | 263 / 760 | 758 | 2,540 | 299, 399, 757 |
 
 Parity does nothing for audio, so both runs without it met some other delay too, and overstate the gain.
+
+**At full size,** `mixed-storm` took turns on 32 cores with the last release, each under its own simulator. The newer build has other changes too, among them the fix of bug 2391.
+
+| Build | CPU stolen | Gap p50 / p99 | Audio p99 | Freezes | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| b198e301 | 19% | 428 / 1,237 | 559 | 10,493 | Void, with 3 `unexplained_gap` and 2 `bystander_hit` |
+| a4f82f84 | 15% | 362 / 584 | 423 | 8,133 | Void, with 182 `unexplained_gap` that were not traced |
+| b198e301 | 3% | 324 / 805 | 391 | 13,472 | Failed: 4 `unexplained_gap` |
+| a4f82f84 | 1% | 269 / 641 | 366 | 6,869 | Passed |
+| b198e301 | 0% | 281 / 680 | 351 | 12,378 | Failed: 1 `unexplained_gap`, 1 `bystander_hit` |
+| a4f82f84 | 0% | 277 / 588 | 344 | 8,047 | Passed |
+
+**Every target is missed.** Far people's median fell from 446 to 496 to about 390, and their freezes by over half. But their p99 is still 425 to 750, and Wi-Fi people's was 553 to 758, against 416 to 690. That is not traced, and may be a cost.
+Workers used 3 to 4% more CPU in the last two turns. `real-storm` was not played at full size.
 
 In virtual time, a viewer who is 220 ms away and loses 0.5% had 17 to 36 freezes in 20 s without parity (20 seeds), and 0 to 8 with it (250 seeds).
 
