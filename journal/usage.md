@@ -27,3 +27,8 @@ A room's tallies share one entry, so at most 20,000 entries a second are added f
 - **Loops told the owner only every 4 kB.** Each owner then lost that remainder, which was 14% of a thin stream of 100 kB on real processes. They now also tell it when they note that the client was heard, every 100 ms. The same test then missed by 0 to 2%, or 2 kB at most.
 - **The least error worth a write was 20 kB.** That left a talker 3.6% out. It is 4 kB now, which cost a steady camera 5 more writes.
 - A LiveKit client with two peer connections receives as a hidden participant, which its app is never told of. Those bytes are counted as hers.
+
+## Short stays miss the 1%
+
+Two `rtc-node` clients stayed for 22 s, through one crash. Against their own counts, twelve figures from three runs were between 11% low and 3% high, and ten of them were low.
+In the one run that we traced, a sender's rate rose by half in the last 2 s before the crash, after the last entry. So the bound in the manual holds, but it is 1% only for stays of several minutes. The successor could do better by counting the packet indexes that it finds used since the last entry. That is not built.
