@@ -99,7 +99,7 @@ test-libsrtp: programs
 
 # Spin checks the store's models, and that each fails without any one of its rules.
 test-model: programs
-	go test -count 1 -run TestModel ./internal/store/member -member.model '-DSTOPS=2 -DTERMS=3 -DCOMMITS=5 -DHISTORIES=3'
+	go test -count 1 -run TestModel ./internal/store/member -member.model '-DSTOPS=2 -DTERMS=3 -DCOMMITS=5 -DLINEAGES=3'
 
 # These three take minutes each, and are not part of `make test`.
 test-seeds:

@@ -45,18 +45,18 @@ func TestSpeechAfterAPauseIsNotDatedByTheLeadThatASlotHasDropped(t *testing.T) {
 	}
 }
 
-func TestASlotsLeadIsKnownAcrossARoll(t *testing.T) {
+func TestASlotsLeadIsKnownAcrossAnSSRCChange(t *testing.T) {
 	var captured time.Time
 	inCall(t, func(r *rig) {
-		const rolled, lead = 300, 48000
+		const ssrcsChanged, lead = 300, 48000
 		roomTime := clock().Truncate(time.Second)
 		stamp := uint32(roomTime.Milliseconds()*48) + lead
 		r.arrive(r.stamped(audioSSRC, opusType, 1, stamp, false, 1))
 		r.sendRTCP(&rtcp.SenderReport{SSRC: audioSSRC, NTPTime: feedback.NTP(roomTime), RTPTime: stamp})
 		route := routeOf(1)
-		route.Ssrcs[0] = rolled
+		route.Ssrcs[0] = ssrcsChanged
 		r.say(&signalpb.ServerMessage{Epoch: 1, Kind: &signalpb.ServerMessage_Route{Route: route}})
-		r.arrive(r.stamped(rolled, opusType, 1, stamp+960, false, 1))
+		r.arrive(r.stamped(ssrcsChanged, opusType, 1, stamp+960, false, 1))
 		if got := captured.Sub(time.Unix(0, int64(roomTime))); got != 20*time.Millisecond {
 			t.Errorf("the next frame is %v later, want 20ms", got)
 		}

@@ -9,21 +9,21 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// Meeting makes requests that are meant for one life of the room.
+// Meeting makes requests that are meant for one meeting of the room.
 type Meeting struct{ requester }
 
-// In binds requests to a life, as Session and Roster give it. They are refused
+// In binds requests to a meeting, as Session and Roster give it. They are refused
 // with CODE_REJOIN once the client is in another, where their ids would name
 // other people. Use it where ids are kept outside the callbacks.
-func (c *Client) In(life uint64) Meeting {
-	return Meeting{requester{client: c, bound: true, life: life}}
+func (c *Client) In(meetingID uint64) Meeting {
+	return Meeting{requester{client: c, bound: true, meetingID: meetingID}}
 }
 
 // requester has the methods that Client and Meeting share.
 type requester struct {
-	client *Client
-	bound  bool
-	life   uint64
+	client    *Client
+	bound     bool
+	meetingID uint64
 }
 
 // Subscribe points a video slot at a track, or changes its layer. The worker

@@ -41,7 +41,7 @@ type Client struct {
 	wanted     time.Duration // when the application, or a move, asked for this room
 	joinsSent  int           // with the present token
 	tokenAt    time.Duration
-	rejoining  bool // from the end of one stay until the application is told of the next
+	rejoining  bool // from the end of one session until the application is told of the next
 	move       move
 	gate       gate
 	transport  *transport // nil before Join
@@ -81,7 +81,7 @@ func New(cfg Config) (*Client, error) {
 		if err := c.encryption.set(cfg.EncryptionKeys); err != nil {
 			return nil, err
 		}
-		c.cfg.EncryptionKeys, c.encryption.failures = nil, map[trackOfStay]*failure{}
+		c.cfg.EncryptionKeys, c.encryption.failures = nil, map[trackOfSession]*failure{}
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.requester, c.signal.urls = requester{client: c}, urls

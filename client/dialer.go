@@ -99,10 +99,10 @@ func (c *Client) dial(probe bool, now time.Duration) {
 	d.candidates = append(d.candidates, conn)
 	if !probe {
 		d.unanswered++
-		if old := c.signal.conn; old != nil && old.patience > silence {
+		if old := c.signal.conn; old != nil && old.timeout > silence {
 			d.unanswered = max(d.unanswered, quickDials+1)
 		}
-		c.alarm.set(&d.dialAt, now+dialPatience(d.unanswered, d.lastDial))
+		c.alarm.set(&d.dialAt, now+dialWaitLimit(d.unanswered, d.lastDial))
 	}
 	go c.converse(ctx, conn, d.urls[index])
 }
@@ -110,7 +110,7 @@ func (c *Client) dial(probe bool, now time.Duration) {
 // tryElsewhere makes one attempt at another gateway. The gateway paces these.
 func (c *Client) tryElsewhere(now time.Duration) {
 	d := &c.signal.dialer
-	if n := len(d.candidates); n > 0 && now-d.candidates[n-1].began < dialPatience(1, d.lastDial) {
+	if n := len(d.candidates); n > 0 && now-d.candidates[n-1].began < dialWaitLimit(1, d.lastDial) {
 		return
 	}
 	if d.next == c.signal.conn.index {

@@ -107,7 +107,7 @@ func TestTheSuccessorsProofIsCarriedToTheOldOwner(t *testing.T) {
 	})
 }
 
-func TestRequestsBoundToALifeDoNotOutliveIt(t *testing.T) {
+func TestRequestsBoundToAMeetingDoNotOutliveIt(t *testing.T) {
 	inCall(t, func(r *rig) {
 		before := r.In(r.Roster().Life)
 		r.closeWith(signalpb.Error_CODE_REJOIN, 0)

@@ -24,13 +24,13 @@ type encryption struct {
 	// keys is nil for a client that does not encrypt. That never changes.
 	keys atomic.Pointer[sframe.Keys]
 	// failures belongs to the turn.
-	failures map[trackOfStay]*failure
+	failures map[trackOfSession]*failure
 }
 
-// trackOfStay names a track across rejoins, which change every id.
-type trackOfStay struct {
-	stay  uint64
-	track uint32
+// trackOfSession names a track across rejoins, which change every id.
+type trackOfSession struct {
+	session uint64
+	track   uint32
 }
 
 // failure is a run of one track's frames that could not be decrypted.
@@ -121,7 +121,7 @@ func (t *Track) encrypted(s Sample) Sample {
 // decrypter stands between a slot's assembler and OnFrame. It belongs to the turn.
 type decrypter struct {
 	*slot
-	stay     uint64
+	session  uint64
 	receiver sframe.Receiver
 	opened   []byte
 	// askedAt is when a keyframe was last asked for.
@@ -134,14 +134,14 @@ func (s *slot) frameSink() func(*Frame) {
 	if !c.encryption.on() {
 		return c.cfg.OnFrame
 	}
-	return (&decrypter{slot: s, stay: c.Stats().Rejoins}).take
+	return (&decrypter{slot: s, session: c.Stats().Rejoins}).take
 }
 
 func (d *decrypter) take(f *Frame) {
 	c := d.r.t.c
 	opened, ok := d.receiver.Open(d.opened[:0], c.encryption.keys.Load(), f.Data, f.Video)
 	d.opened = opened
-	c.noteDecryption(trackOfStay{d.stay, f.Track}, ok)
+	c.noteDecryption(trackOfSession{d.session, f.Track}, ok)
 	broken := f.Video && (!ok || d.broken.Load() && !f.Keyframe)
 	d.broken.Store(broken)
 	switch {
@@ -150,7 +150,7 @@ func (d *decrypter) take(f *Frame) {
 		c.stats.Undecryptable++
 		c.mu.Unlock()
 	case broken:
-		if now := clock(); now-d.askedAt >= keyframePatience {
+		if now := clock(); now-d.askedAt >= keyframeTimeout {
 			d.askedAt = now
 			c.mu.Lock()
 			d.r.requestKeyframe(f.SSRC)
@@ -162,7 +162,7 @@ func (d *decrypter) take(f *Frame) {
 	}
 }
 
-func (c *Client) noteDecryption(of trackOfStay, ok bool) {
+func (c *Client) noteDecryption(of trackOfSession, ok bool) {
 	e := &c.encryption
 	tell := func(err error) {
 		if c.cfg.OnDecryption != nil {

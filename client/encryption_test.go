@@ -17,7 +17,7 @@ func TestALateKeyAsksForAKeyframeUntilOneHasCome(t *testing.T) {
 		inCall(t, func(r *rig) {
 			r.step(func(time.Duration) {
 				r.encryption.keys.Store(must(sframe.NewKeys([][]byte{old})))
-				r.encryption.failures = map[trackOfStay]*failure{}
+				r.encryption.failures = map[trackOfSession]*failure{}
 			})
 			var sender sframe.Sender
 			slide := func(index uint64) {

@@ -14,7 +14,7 @@ const (
 	// A Route that comes later than this was held up with everything else.
 	probeLimit = time.Second
 	// While the worker's media still comes, unanswered checks may only be heavy loss, so they get this much longer.
-	oneWayPatience = time.Second
+	oneWayTimeout = time.Second
 	// Heavy loss would not leave this many samples in a row without feedback. After that many, checks get only lostAfter.
 	manySamples = 25
 )
@@ -50,11 +50,11 @@ func (f *fallback) sent(i *ice, now time.Duration) {
 
 // pathLost reports whether nothing has come for long, or nothing seems to have reached the worker.
 func (f *fallback) pathLost(i *ice, now time.Duration) bool {
-	patience := probeAfter + oneWayPatience
+	timeout := probeAfter + oneWayTimeout
 	if f.samples >= manySamples && now-f.fedBack >= 2*lostAfter {
-		patience = lostAfter + i.rtt
+		timeout = lostAfter + i.rtt
 	}
-	unheard := i.asking != 0 && i.selected.IsValid() && now-max(i.asking, f.fedBack) >= patience
+	unheard := i.asking != 0 && i.selected.IsValid() && now-max(i.asking, f.fedBack) >= timeout
 	return unheard || now-i.quietSince(now) >= probeAfter
 }
 
@@ -86,8 +86,8 @@ func (f *fallback) tick(t *transport, now time.Duration) {
 	}
 }
 
-// stay takes a new owner of a relayed transport, which has the same path and credentials.
-func (t *transport) stay(epoch uint64, seamless bool, now time.Duration) {
+// session takes a new owner of a relayed transport, which has the same path and credentials.
+func (t *transport) session(epoch uint64, seamless bool, now time.Duration) {
 	t.receiver.gap.begin(t.c, epoch, seamless, t.ice.quietSince(now), now)
 	t.ice.turnTo(epoch, t.ice.candidates, now)
 	if !seamless {

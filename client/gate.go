@@ -92,7 +92,7 @@ func (c *Client) gateMessage(conn *connection, m *signalpb.ServerMessage, now ti
 	if c.signal.conn != conn {
 		return
 	}
-	if life := attached.GetLife(); life != 0 && c.session.Life != 0 && life != c.session.Life {
+	if meetingID := attached.GetLife(); meetingID != 0 && c.session.Life != 0 && meetingID != c.session.Life {
 		c.end(gone(ErrRoomEnded)) // Its ids name other people.
 		return
 	}

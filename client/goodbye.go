@@ -8,8 +8,8 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// goodbyePatience bounds the wait for a Goodbye to be written. The program may exit right after Close.
-const goodbyePatience = 200 * time.Millisecond
+// goodbyeTimeout bounds the wait for a Goodbye to be written. The program may exit right after Close.
+const goodbyeTimeout = 200 * time.Millisecond
 
 // abandonJoin ends a client whose application has stopped waiting for Join.
 func (c *Client) abandonJoin(cause error) {
@@ -42,7 +42,7 @@ func (c *Client) depart(why error, goodbye bool) (finish func()) {
 		if writing {
 			select {
 			case <-written:
-			case <-time.After(goodbyePatience):
+			case <-time.After(goodbyeTimeout):
 			}
 		}
 		conn.hangUp()

@@ -7,8 +7,8 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// leavePatience is how long a guest waits to hear that she has left. Hanging up has the same effect, a little later.
-const leavePatience = time.Second
+// leaveTimeout is how long a guest waits to hear that she has left. Hanging up has the same effect, a little later.
+const leaveTimeout = time.Second
 
 // guestsLeave returns the place among the undecided requests of a guest's Leave, or -1.
 func (c *Client) guestsLeave() int {
@@ -23,7 +23,7 @@ func (c *Client) leaveWaitingRoom(now time.Duration) {
 	if i := c.guestsLeave(); i >= 0 {
 		r := c.requests.undecided[i]
 		c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Request{Request: &signalpb.Request{Counter: r.Counter, Change: r.Change}}})
-		c.alarm.setBy(&c.session.leaveBy, now+leavePatience)
+		c.alarm.setBy(&c.session.leaveBy, now+leaveTimeout)
 	}
 }
 

@@ -356,7 +356,7 @@ func (i *ice) tick(now time.Duration) {
 	switch conn := c.signal.conn; {
 	case quiet < silence || conn == nil:
 	case i.idle(now):
-		c.ping(conn, c.patience(conn, now), now)
+		c.ping(conn, c.timeout(conn, now), now)
 	default:
 		c.probeGateway(now) // news of a successor may only come that way
 	}

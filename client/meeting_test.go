@@ -32,7 +32,7 @@ func TestARepeatedJoinSaysItsAgeAndTheMeetingThatItWaitedFor(t *testing.T) {
 	})
 }
 
-func TestAStayEndsIfItsMeetingHasChanged(t *testing.T) {
+func TestASessionEndsIfItsMeetingHasChanged(t *testing.T) {
 	inRig(t, func(r *rig) {
 		r.attachAs(1, &signalpb.Attached{Life: 1, Roster: &signalpb.Roster{Life: 1, Position: 10}})
 		_ = r.conn().Close()
@@ -73,7 +73,7 @@ func TestAGuestWhoAsksEarlyAndGetsNoAnswerLeavesAllTheSame(t *testing.T) {
 	inRig(t, func(r *rig) {
 		leave := r.Leave()
 		r.hold(1)
-		time.Sleep(leavePatience)
+		time.Sleep(leaveTimeout)
 		if !r.conn().isClosed() || !errors.Is(r.Err(), ErrLeft) || !errors.Is(leave.Wait(r.t.Context()), ErrUndecided) {
 			r.t.Errorf("the client's error is %v", r.Err())
 		}
@@ -109,7 +109,7 @@ func TestAJoinThatOutlastsItsTokenInAShortWaitAsksForAnother(t *testing.T) {
 // She may have been admitted at that moment, and is then in the room until she times out.
 func TestAGuestsLeaveIsNotAcknowledgedWithoutAnAnswer(t *testing.T) {
 	for name, silence := range map[string]func(*rig){
-		"a slow owner":         func(*rig) { time.Sleep(2 * leavePatience) },
+		"a slow owner":         func(*rig) { time.Sleep(2 * leaveTimeout) },
 		"a gateway that stops": func(r *rig) { r.closeWith(signalpb.Error_CODE_RESUME, 0) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -19,29 +19,29 @@ func (q requester) MoveEverybody(to string) *Request {
 	return q.Submit(&signalpb.Change{Kind: &signalpb.Change_Move{Move: &signalpb.Move{To: to, Everybody: true}}})
 }
 
-// move is the last one that the client was told of. Every later join shows its pass.
+// move is the last one that the client was told of. Every later join shows its transfer token.
 type move struct {
-	pass []byte
-	at   time.Duration
+	transferToken []byte
+	at            time.Duration
 	// turnedBack says that the other room has refused the client, which then joins the one that it came from.
 	turnedBack bool
 }
 
 // followMove takes a server's last word, and reports whether that has sent the client to another room.
-func (c *Client) followMove(pass []byte, why *Error, now time.Duration) bool {
-	arriving := c.move.pass != nil && !c.move.turnedBack && c.session.Participant == 0 && c.session.previous == nil
+func (c *Client) followMove(transferToken []byte, why *Error, now time.Duration) bool {
+	arriving := c.move.transferToken != nil && !c.move.turnedBack && c.session.Participant == 0 && c.session.previous == nil
 	refused := joining.TurnsBack(why.Code) && (why.Code != signalpb.Error_CODE_FULL || now-c.move.at > beatInterval)
 	switch {
-	case pass == nil && (!arriving || !refused):
+	case transferToken == nil && (!arriving || !refused):
 		return false
 	case c.leaving:
 		c.end(ErrLeft)
 		return true
-	case pass == nil:
+	case transferToken == nil:
 		c.move.turnedBack = true
 		notify(c, c.cfg.OnMoveRefused, error(why))
 	default:
-		c.move = move{pass: pass, at: now}
+		c.move = move{transferToken: transferToken, at: now}
 	}
 	c.gate = gate{} // Each room counts its own epochs.
 	c.wanted = now

@@ -46,7 +46,7 @@ type receiver struct {
 	vp9               codecs.VP9Packet
 }
 
-// source is an SSRC that a route has named. Across a roll a slot has several.
+// source is an SSRC that a route has named. Across an SSRC change a slot has several.
 type source struct {
 	ssrc  uint32
 	slot  int
@@ -141,7 +141,7 @@ func (r *receiver) receive(d []byte, now time.Duration) (*slot, bool) {
 	if in.replay.next == 0 || index > in.replay.next+maxJump || epoch > r.epoch {
 		c.alarm.setBy(&r.reportAt, now+promptReport)
 	}
-	if in.replay.next == 0 && in == &s.media { // a roll is over, and the slot never goes back
+	if in.replay.next == 0 && in == &s.media { // an SSRC change is over, and the slot never goes back
 		r.sources = slices.DeleteFunc(r.sources, func(old source) bool { return old.slot == s.slot && old.ssrc < s.ssrc })
 	}
 	in.replay.add(index)

@@ -160,7 +160,7 @@ func TestFramesThatADrainLeftWaitingAreFetchedAgain(t *testing.T) {
 func TestALossBeyondRepairAsksForAKeyframe(t *testing.T) {
 	inCall(t, func(r *rig) {
 		r.arrive(r.video(1, 1, 1, "Ka."), r.video(1, 3, 3, "Dc."))
-		time.Sleep(repairPatience)
+		time.Sleep(repairTimeout)
 		r.arrive(r.video(1, 4, 4, "Dd."))
 		if n := len(takeRTCP[*rtcp.PictureLossIndication](r)); n != 1 {
 			r.t.Errorf("%d PLIs, want 1", n)
@@ -174,7 +174,7 @@ func TestAFrameThatTakesSecondsToComeAsksForNoKeyframe(t *testing.T) {
 	inCall(t, func(r *rig) {
 		r.arrive(r.video(1, 1, 1, "Ka"))
 		for index := range uint64(4) {
-			time.Sleep(repairPatience / 2)
+			time.Sleep(repairTimeout / 2)
 			r.arrive(r.video(1, 2+index, 1, "b"))
 		}
 		r.arrive(r.video(1, 6, 1, "c."))
@@ -198,7 +198,7 @@ func TestAJumpAsksForAKeyframeAndNoRepair(t *testing.T) {
 	})
 }
 
-func TestASlotRollsAndNeverGoesBack(t *testing.T) {
+func TestASlotChangesSSRCAndNeverGoesBack(t *testing.T) {
 	inCall(t, func(r *rig) {
 		r.arrive(r.video(1, 40_000, 1, "Ka."))
 		route := routeOf(1)

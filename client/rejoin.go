@@ -28,13 +28,13 @@ func (c *Client) rejoin(why *Error, trusted bool, now time.Duration) {
 		c.end(why)
 		return
 	}
-	c.startOver(c.session.lastStay(), why, now)
+	c.startOver(c.session.lastSession(), why, now)
 	if joined && c.cfg.RefreshToken != nil {
 		c.awaitToken(why)
 	}
 }
 
-// startOver prepares another join, which continues a previous stay unless that is nil.
+// startOver prepares another join, which continues a previous session unless that is nil.
 func (c *Client) startOver(previous *signalpb.PreviousStay, why *Error, now time.Duration) {
 	c.signal.abandon(func(*connection) bool { return true })
 	store, joined := c.session.store, c.session.Participant != 0
@@ -54,8 +54,8 @@ func (c *Client) startOver(previous *signalpb.PreviousStay, why *Error, now time
 	}
 }
 
-// lastStay returns the last that the client was told of, or nil.
-func (s *session) lastStay() *signalpb.PreviousStay {
+// lastSession returns the last that the client was told of, or nil.
+func (s *session) lastSession() *signalpb.PreviousStay {
 	switch {
 	case s.Participant != 0:
 		return &signalpb.PreviousStay{Life: s.Life, Participant: s.Participant}
@@ -84,7 +84,7 @@ func (c *Client) refreshToken(why *Error) {
 }
 
 // announceJoin queues OnJoined. Requests are taken again from the moment it
-// starts, since until then the application has only the ids of the last stay.
+// starts, since until then the application has only the ids of the last session.
 func (c *Client) announceJoin(a *signalpb.Attached) {
 	rejoins := c.stats.Rejoins
 	c.queue(func() {

@@ -37,7 +37,7 @@ func TestARejoinPublishesTheTracksAgainUntilTheyAreTaken(t *testing.T) {
 	})
 }
 
-func TestNoRequestCrossesIntoTheNextLifeOfTheRoom(t *testing.T) {
+func TestNoRequestCrossesIntoTheNextMeetingOfTheRoom(t *testing.T) {
 	inCall(t, func(r *rig) {
 		ended := r.publish(TrackConfig{Source: signalpb.Source_SOURCE_CAMERA})
 		ended.Unpublish()
@@ -98,7 +98,7 @@ func TestEachEndHasItsOwnError(t *testing.T) {
 	}
 }
 
-func TestARejoinEmptiesTheListsOfTheLastStay(t *testing.T) {
+func TestARejoinEmptiesTheListsOfTheLastSession(t *testing.T) {
 	var r *rig
 	inCall(t, func(rig *rig) {
 		r = rig
@@ -125,7 +125,7 @@ func TestARejoinEmptiesTheListsOfTheLastStay(t *testing.T) {
 	})
 }
 
-func TestARejoinNamesTheLastStayUntilThereIsAnother(t *testing.T) {
+func TestARejoinNamesTheLastSessionUntilThereIsAnother(t *testing.T) {
 	inRig(t, func(r *rig) {
 		first := r.one().GetJoin()
 		r.attachAs(7, &signalpb.Attached{Roster: &signalpb.Roster{Life: 5}})

@@ -84,7 +84,7 @@ func (q requester) Submit(change *signalpb.Change) *Request {
 	}
 	c.mu.Lock()
 	defer c.unlock()
-	if c.err == nil && (c.rejoining || q.bound && q.life != c.session.Life) {
+	if c.err == nil && (c.rejoining || q.bound && q.meetingID != c.session.Life) {
 		return c.turnDown(change, signalpb.Error_CODE_REJOIN, "the request is for a stay in the room that is over")
 	}
 	if t := c.trackWithID(change.GetMute().GetTrack()); t != nil {

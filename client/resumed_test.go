@@ -28,7 +28,7 @@ func TestResumedVideoIsPlayedOnlyIfItFollowsOn(t *testing.T) {
 			r.attach(2, false)
 			for i, text := range []string{"Ka.", "Db.", "Dc.", "Dd."} {
 				send(2, 3000+uint64(i), uint16(1+i), tag|media.Resumed, text)
-				time.Sleep(keyframePatience / 2)
+				time.Sleep(keyframeTimeout / 2)
 			}
 			if requests := r.Stats().KeyframeRequests; follows != (requests == 1) {
 				r.t.Errorf("tag %x: %d requests for a keyframe", tag, requests)
@@ -50,7 +50,7 @@ func TestAResumedFrameThatCannotBeDecodedBringsARequestThoughNoPacketFollows(t *
 			r.attach(2, false)
 			r.timestamp, r.tag = 3000*uint32(picture), r.tag|media.Resumed
 			r.arrive(r.video(2, 3000, picture, "Db."))
-			time.Sleep(keyframePatience + 10*time.Millisecond)
+			time.Sleep(keyframeTimeout + 10*time.Millisecond)
 			if got := r.Stats().KeyframeRequests; got != requests {
 				r.t.Errorf("picture %d brought %d requests for a keyframe", picture, got)
 			}

@@ -9,7 +9,7 @@ import (
 // roster is ahead of that while a feed's callbacks wait for their turn.
 type shownRoster struct {
 	roster.Roster
-	life, position uint64
+	meetingID, position uint64
 }
 
 // Roster returns the room as of the last event that OnEvent has been given, in order of id. Its
@@ -17,7 +17,7 @@ type shownRoster struct {
 func (c *Client) Roster() *signalpb.Roster {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.shown.At(c.shown.life, c.shown.position)
+	return c.shown.At(c.shown.meetingID, c.shown.position)
 }
 
 // show queues a change to the shown roster, in order with the callbacks.
@@ -31,7 +31,7 @@ func (c *Client) show(change func(*shownRoster)) {
 
 func (c *Client) showJoin(from *signalpb.Roster) {
 	c.show(func(shown *shownRoster) {
-		*shown = (shownRoster{life: from.GetLife(), position: from.GetPosition()})
+		*shown = (shownRoster{meetingID: from.GetLife(), position: from.GetPosition()})
 		if !c.cfg.SkipRoster {
 			shown.Roster = roster.New(from)
 		}

@@ -29,7 +29,7 @@ type Session struct {
 	Position uint64
 }
 
-// session is one stay in the room, with what it takes to resume it.
+// session is one time in the room, with what it takes to resume it.
 type session struct {
 	Session
 	secret         [32]byte
@@ -38,7 +38,7 @@ type session struct {
 	asked time.Duration
 	// waitedIn is the epoch of the last WaitingRoom, which ties the join to that meeting.
 	waitedIn uint64
-	// previous is the stay that this one continues, or nil.
+	// previous is the session that this one continues, or nil.
 	previous *signalpb.PreviousStay
 	// store is the id of the store that keeps the call, or 0 until a gateway has said. Another cluster's gateways then pass the client over.
 	store uint64
@@ -179,7 +179,7 @@ func (c *Client) setPaused(tracks []uint32) {
 func (c *Client) applyFeed(feed *signalpb.Feed, now time.Duration) {
 	s := &c.session
 	if s.Participant == 0 {
-		return // It is of a stay that the client never heard of, and a Closed follows.
+		return // It is of a session that the client never heard of, and a Closed follows.
 	}
 	if feed.First > s.Position+1 {
 		c.hangUp(errFeedGap, now)
@@ -228,7 +228,7 @@ func (s *session) endedBy(e *signalpb.Event) error {
 	switch left := e.GetLeft(); {
 	case e.GetEnded() != nil:
 		return gone(ErrRoomEnded)
-	case left.GetParticipant() != s.Participant, left.Reason == signalpb.Leave_REASON_MOVED: // The pass comes with the Closed.
+	case left.GetParticipant() != s.Participant, left.Reason == signalpb.Leave_REASON_MOVED: // The transfer token comes with the Closed.
 		return nil
 	case left.Reason == signalpb.Leave_REASON_LEFT:
 		return ErrLeft

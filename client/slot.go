@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// repairPatience is how long a decoder waits for retransmissions, which
-	// senders keep for a second. keyframePatience is how long for a keyframe.
-	repairPatience   = time.Second
-	keyframePatience = 200 * time.Millisecond
+	// repairTimeout is how long a decoder waits for retransmissions, which
+	// senders keep for a second. keyframeTimeout is how long for a keyframe.
+	repairTimeout   = time.Second
+	keyframeTimeout = 200 * time.Millisecond
 	// maxPartials bounds the frames that wait for a missing one. A still screen's may be all that a worker caches.
 	maxPartials = 1024
 	// maxHeld bounds their packets. It is over five seconds of the most that a track may send.
@@ -82,7 +82,7 @@ func (s *slot) watchForKeyframe(now time.Duration) {
 		}
 		return
 	}
-	if c, due := s.r.t.c, now+keyframePatience; s.keyframeDue.Swap(int64(due)) == 0 {
+	if c, due := s.r.t.c, now+keyframeTimeout; s.keyframeDue.Swap(int64(due)) == 0 {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.alarm.setBy(&s.r.stuckAt, due)
@@ -196,11 +196,11 @@ func (a *assembler) push(p *Packet, now time.Duration) {
 
 // needsKeyframe reports whether to ask for one now.
 func (a *assembler) needsKeyframe(now time.Duration) bool {
-	patience := repairPatience
+	timeout := repairTimeout
 	if a.broken || !a.decoding {
-		patience = keyframePatience
+		timeout = keyframeTimeout
 	}
-	if a.waiting != 0 && now-a.waiting >= patience {
+	if a.waiting != 0 && now-a.waiting >= timeout {
 		a.waiting, a.broken = now, true
 		return true
 	}

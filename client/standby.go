@@ -115,10 +115,10 @@ func (s *standby) receive(m *stun.Message, from netip.AddrPort, now time.Duratio
 		s.paired, s.tries = true, 0
 		s.checkAt = t.c.alarm.nextBeat(now + wire.KeepAlive + beatInterval)
 	case t.cipher != nil && (epoch > t.ice.epoch && candidates != nil || epoch == t.ice.epoch && slices.Contains(t.ice.candidates, from)):
-		if rolled, found := m.Attributes.Get(wire.AttrSSRCs); found {
-			rolled.Value = rolled.Value[:min(len(rolled.Value), 4*len(t.receiver.slots))] // Only a route says what an added slot is for.
-			t.receiver.expect(wire.ParseSSRCs(rolled.Value))
-			s.answer(m, from, rolled, password)
+		if ssrcsChanged, found := m.Attributes.Get(wire.AttrSSRCs); found {
+			ssrcsChanged.Value = ssrcsChanged.Value[:min(len(ssrcsChanged.Value), 4*len(t.receiver.slots))] // Only a route says what an added slot is for.
+			t.receiver.expect(wire.ParseSSRCs(ssrcsChanged.Value))
+			s.answer(m, from, ssrcsChanged, password)
 		} else {
 			s.answer(m, from, password)
 		}

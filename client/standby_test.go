@@ -92,11 +92,11 @@ func TestMediaOfANewGenerationHasTheEpochOfItsNomination(t *testing.T) {
 	})
 }
 
-func TestANominationTellsOfRolledSlots(t *testing.T) {
+func TestANominationTellsOfSlotsWithNewSSRCs(t *testing.T) {
 	inCall(t, func(r *rig) {
-		const rolled = audioSSRC + 4096
+		const ssrcsChanged = audioSSRC + 4096
 		r.nameStandby(1)
-		ssrcs := stun.RawAttribute{Type: wire.AttrSSRCs, Value: binary.BigEndian.AppendUint32(nil, rolled)}
+		ssrcs := stun.RawAttribute{Type: wire.AttrSSRCs, Value: binary.BigEndian.AppendUint32(nil, ssrcsChanged)}
 		var password string
 		r.step(func(time.Duration) { password = r.transport.standby.password })
 		r.receiver(stun.MustBuild(
@@ -104,10 +104,10 @@ func TestANominationTellsOfRolledSlots(t *testing.T) {
 			stun.RawAttribute{Type: wire.AttrSuccession, Value: []byte("proof")}, ssrcs, stun.NewShortTermIntegrity(password),
 		).Raw, workerOf(2))
 		var answer wire.Message
-		if sent := r.takeDatagrams(func(d []byte) bool { return d[0] == 1 }); len(sent) != 1 || !answer.Parse(sent[0].data) || !slices.Equal(answer.SSRCs(), []uint32{rolled}) {
+		if sent := r.takeDatagrams(func(d []byte) bool { return d[0] == 1 }); len(sent) != 1 || !answer.Parse(sent[0].data) || !slices.Equal(answer.SSRCs(), []uint32{ssrcsChanged}) {
 			r.t.Errorf("%d answers confirm %v", len(sent), answer.SSRCs())
 		}
-		r.receiver(r.protect(2, rolled, 1000, false, []byte("\x00new")), workerOf(2))
+		r.receiver(r.protect(2, ssrcsChanged, 1000, false, []byte("\x00new")), workerOf(2))
 		r.wantGiven("epoch 2 frame new")
 	})
 }

@@ -16,7 +16,7 @@ const (
 	freezeMemory, maxFreezes  = 2 * time.Minute, 128
 )
 
-// Summary asks how the stay has gone so far. It waits through a reconnection or a handoff, so do not call it from a callback.
+// Summary asks how the session has gone so far. It waits through a reconnection or a handoff, so do not call it from a callback.
 func (c *Client) Summary(ctx context.Context) (*signalpb.Summary, error) {
 	answer := make(chan *signalpb.Summary, 1)
 	c.mu.Lock()

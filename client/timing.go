@@ -58,17 +58,17 @@ func Backoff(failures int, err error) time.Duration {
 // A client that is in a hurry makes quickDials with no back-off, since a load balancer may pick the same silent gateway again.
 const quickDials = 3
 
-// dialPatience is how long the newest of a number of unanswered dials has
+// dialWaitLimit is how long the newest of a number of unanswered dials has
 // before another starts, given how long the last successful one took.
-func dialPatience(unanswered int, lastDial time.Duration) time.Duration {
+func dialWaitLimit(unanswered int, lastDial time.Duration) time.Duration {
 	wait := (silence + 2*lastDial) << min(max(unanswered-quickDials, 0), 5)
 	return min(wait+rand.N(wait/4), dialTimeout)
 }
 
-// pongPatience is how long a pong may take, beyond the round trip, after a number
+// pongTimeout is how long a pong may take, beyond the round trip, after a number
 // of silent connections in a row. A large message on a slow link holds the pong
 // up on every connection, and must get through in the end.
-func pongPatience(silent int) time.Duration {
+func pongTimeout(silent int) time.Duration {
 	const overflowGuard = 20
 	return silence << min(max(silent-1, 0), overflowGuard)
 }

@@ -31,8 +31,8 @@ func TestWaitsAreSpreadOverTheirRanges(t *testing.T) {
 		"a first failure": {func() time.Duration { return Backoff(1, nil) }, 50 * ms, 100 * ms},
 		"many failures":   {func() time.Duration { return Backoff(99, nil) }, 1000 * ms, 2000 * ms},
 		"a hint":          {func() time.Duration { return Backoff(1, &Error{RetryAfter: 4 * time.Second}) }, 4000 * ms, 6000 * ms},
-		"a third dial":    {func() time.Duration { return dialPatience(3, 50*ms) }, 400 * ms, 500 * ms},
-		"a fifth dial":    {func() time.Duration { return dialPatience(5, 50*ms) }, 1600 * ms, 2000 * ms},
+		"a third dial":    {func() time.Duration { return dialWaitLimit(3, 50*ms) }, 400 * ms, 500 * ms},
+		"a fifth dial":    {func() time.Duration { return dialWaitLimit(5, 50*ms) }, 1600 * ms, 2000 * ms},
 	} {
 		least, most := c.most, c.least
 		for range 1000 {

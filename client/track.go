@@ -27,7 +27,7 @@ type Track struct {
 	video bool
 
 	id         uint32 // 0 until acknowledged
-	stay       uint64 // Stats.Rejoins when it was published, since id holds for that stay only
+	session    uint64 // Stats.Rejoins when it was published, since id holds for that session only
 	refusals   int
 	announceAt time.Duration
 	live       bool // the encodings have SSRCs on the current transport
@@ -64,7 +64,7 @@ func (c *Client) Publish(cfg TrackConfig) (*Track, *Request) {
 	}
 	c.mids++
 	c.tracks = append(c.tracks, t)
-	t.stay = c.stats.Rejoins
+	t.session = c.stats.Rejoins
 	return t, t.announce(clock())
 }
 
@@ -91,14 +91,14 @@ func (t *Track) announce(now time.Duration) *Request {
 		refusal, refused := errors.AsType[*Error](o.Err)
 		switch {
 		case o.Err == nil:
-			t.id, t.stay, t.refusals = o.Event.GetPublished().GetId(), t.c.stats.Rejoins, 0
+			t.id, t.session, t.refusals = o.Event.GetPublished().GetId(), t.c.stats.Rejoins, 0
 			t.goLive()
 		case !refused: // a rejoin announces it again
-		case refusal.Temporary() && t.stay != t.c.stats.Rejoins:
+		case refusal.Temporary() && t.session != t.c.stats.Rejoins:
 			// This was a rejoin's own request, so the application cannot repeat it.
 			t.refusals++
 			t.c.alarm.set(&t.announceAt, clock()+Backoff(t.refusals, refusal))
-		case refusal.Code == signalpb.Error_CODE_FORBIDDEN && t.stay != t.c.stats.Rejoins && !track.Muted && !t.stopped:
+		case refusal.Code == signalpb.Error_CODE_FORBIDDEN && t.session != t.c.stats.Rejoins && !track.Muted && !t.stopped:
 			// Its grant went while the client was away. The room keeps a microphone or camera without one, muted.
 			t.inRoom = true
 			t.c.alarm.set(&t.announceAt, clock())
@@ -190,7 +190,7 @@ func (t *Track) Unpublish() *Request {
 func (t *Track) request(change func() *signalpb.Change) *Request {
 	c := t.c
 	i := slices.IndexFunc(c.requests.undecided, func(r *Request) bool { return r.Change.GetPublish().GetMid() == t.mid })
-	if i < 0 && t.stay != c.stats.Rejoins {
+	if i < 0 && t.session != c.stats.Rejoins {
 		return c.turnDown(change(), signalpb.Error_CODE_REJOIN, "the track has not been published since the client joined again")
 	}
 	if i < 0 {

@@ -186,7 +186,7 @@ func (t *transport) follow(epoch uint64, route *signalpb.Route, seamless bool, n
 		c.reconnect(now)
 		return
 	case route.IceUfrag == t.ice.ufrag:
-		t.stay(epoch, seamless, now)
+		t.session(epoch, seamless, now)
 	case epoch == t.standby.nominated:
 		t.ice.setCredentials(route)
 	default:

@@ -1312,7 +1312,7 @@ components:
           $ref: '#/components/schemas/signal.Participant'
         summary:
           $ref: '#/components/schemas/signal.Summary'
-          description: How the stay has gone so far. It is unset whenever the connection is.
+          description: How the session has gone so far. It is unset whenever the connection is.
         tracks:
           items:
             $ref: '#/components/schemas/signal.Track'
@@ -1760,7 +1760,7 @@ components:
           type: array
       type: object
     signal.AddedSlots:
-      description: AddedSlots lists all the slots that a participant has beyond those of its transport, in the order of their numbers. They last for the stay, through any reconnect.
+      description: AddedSlots lists all the slots that a participant has beyond those of its transport, in the order of their numbers. They last for the session, through any reconnect.
       properties:
         kinds:
           items:
@@ -1900,7 +1900,7 @@ components:
           description: 'With CODE_GONE: the meeting is over.'
           type: boolean
         lost:
-          description: 'With CODE_GONE: the store has no record of the stay, and may have lost it with its disks.'
+          description: 'With CODE_GONE: the store has no record of the session, and may have lost it with its disks.'
           type: boolean
         message:
           type: string
@@ -2301,7 +2301,7 @@ components:
       description: Roster is a room's public state at one log position.
       properties:
         life:
-          description: 'Tells this meeting from every other of the same name: the epoch in which it began. Ids mean something only within one life. 0 if an older worker began it.'
+          description: 'Tells this meeting from every other of the same name: the epoch in which it began. Ids mean something only within one meeting. 0 if an older worker began it.'
           format: uint64
           type: string
         metadata:
@@ -2346,7 +2346,7 @@ components:
           type: integer
       type: object
     signal.Summary:
-      description: Summary covers one stay, under all the workers that served it. What is not known is unset.
+      description: Summary covers one session, under all the workers that served it. What is not known is unset.
       properties:
         away_seconds:
           format: int64

@@ -203,5 +203,6 @@ These are the decisions that the rest builds on, in the order in which to read t
 - [Keeping the probes in step](probes.md)
 - [The order of the tests, and their queue](test-stages.md)
 - [Telling the machine's gaps from lantern's](fair-verdict.md)
+- [The field's words](names.md)
 - [A manual that can be read](manual.md)
 - [Figures of earlier builds](earlier-figures.md), and [of overload](overload-figures.md)

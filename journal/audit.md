@@ -96,7 +96,7 @@ The four on 5c6fb56 ran in pairs too, the first pair beside other tests. Those f
 - **Frames sent while muted could still be fetched.** 4e80e62 drops what was captured before the takeover, but not what was captured before an unmute
   that follows it. The unmute must come within 1 s of the takeover, and before the stream's first packet. In virtual time, with the uplink lost
   until then, a viewer got up to 6 such frames, and none with the fetching switched off.
-  Nothing is now fetched for a track that the successor has seen muted. `TestNothingFromBeforeAnUnmuteIsFetched`
+  Nothing is now fetched for a track that the successor has seen muted. `TestNothingFromBeforeAnUnmuteIsRetransmitted`
 - **A tile's switch left a hole unfilled** (seed 4036030444). The audit held a packet up at its publisher across a drain, and the successor fetched it
   just as the viewer's switch to another camera committed. The tile waited 103 ms. The judge now treats that as it does a leave.
 - **The judge blamed a drain for its successor's pause** (seed 1997332875). The audit paused the successor 7 ms after a room's claim, and its three

@@ -5,7 +5,7 @@
 After a new era of the store the clients join again by themselves, and ids start over. A `Remove(id)` made in between was queued for the
 new meeting, and removed whoever had that id there. And somebody who had been removed while offline came back with her old token.
 
-`TestNoRequestCrossesIntoTheNextLifeOfTheRoom` showed the next meeting being sent a removal, a mute, a private message and the room's end.
+`TestNoRequestCrossesIntoTheNextMeetingOfTheRoom` showed the next meeting being sent a removal, a mute, a private message and the room's end.
 It also found a case that nobody had reported: a track that had been unpublished kept its old id, so a second `Unpublish` named
 somebody else's. `TestNeitherARequestNorSomebodyRemovedCrossesIntoANewEra` shows both faults on real processes ("eve's call goes on").
 

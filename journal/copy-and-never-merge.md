@@ -27,4 +27,4 @@ An old pass now reaches an owner, so it must cost nothing: it has no log made, a
 **The price.** A mute must be lifted in the room that made it. A mute that she only brought from a lobby is gone if she comes through that lobby's next meeting.
 During an upgrade, somebody whom an old worker moves to a locked room that has just had another meeting turns back. A grant that an old worker gave to somebody in a breakout does not wait for her return.
 
-`TestNoRoomsClockOrdersItsDecisionsAgainstAnothers` and `TestNoGatewaysClockJudgesAPassThatItsLogsDo` fail on the old rules.
+`TestNoRoomsClockOrdersItsDecisionsAgainstAnothers` and `TestNoGatewaysClockJudgesATransferTokenThatItsLogsDo` fail on the old rules.

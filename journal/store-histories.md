@@ -47,7 +47,7 @@ The first real run found a race that the design had accepted: a client whose tic
 
 ## The model
 
-`testdata/history.pml` has one room, two workers, and a store that may go back to any copy at each comparison. It claims that no key, SSRC and index is used twice, and that no witness is served by a log that lacks its commit.
+`testdata/lineage.pml` has one room, two workers, and a store that may go back to any copy at each comparison. It claims that no key, SSRC and index is used twice, and that no witness is served by a log that lacks its commit.
 Spin breaks it if an index alone names a commit, if an owner or a drain's successor raises a frozen ceiling, or if either half of the skip is left out. `rejoin.pml` gained the lent log of [bug 7](bugs/007-full-disk-wins.md). `make test` runs both.
 With three histories it broke the tree, which a review had passed: a drain's claim skipped just as the owner's word had in a lost history. Such an owner now hands nothing over.
 `make test` therefore searches three histories and five commits, which is 11 million states. Six commits passed once, with hashed states: 85 million.

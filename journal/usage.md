@@ -14,7 +14,7 @@ Tallies reached the log up to 2 minutes apart, so a crash could take a fifth of 
 | Take the client's RTCP counts after a crash | None | The payer would write the bill, and receivers report no bytes |
 | Log a count and a rate, and log again when the forecast misses by 0.4% | 23 for a steady camera, 108 for a viewer who changes layers every 3 s | Chosen. Errors go both ways, and calm streams cost little |
 
-The figures are from `TestAStayOfTenMinutesIsCountedWithinOnePercentThroughCrashes`, which plays 1,000 stays of each kind with two crashes. The worst camera was 0.55% out, and the worst viewer 0.69%.
+The figures are from `TestASessionOfTenMinutesIsCountedWithinOnePercentThroughCrashes`, which plays 1,000 stays of each kind with two crashes. The worst camera was 0.55% out, and the worst viewer 0.69%.
 The worst talker who falls silent now and then was over 1% out, by 18 kB in 1.7 MB, when a crash came just after she had stopped. A room logs at most every 2 s, so no scheme that uses only the log sees that.
 
 A room's tallies share one entry, so at most 20,000 entries a second are added for 40,000 rooms, or a tenth of the changes. People without media add none. That was not measured on a large cluster.

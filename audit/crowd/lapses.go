@@ -125,8 +125,8 @@ func (t *traveller) heard(topic string) bool {
 }
 
 // within reports whether something came to hold in time.
-func (l *lapse) within(patience time.Duration, holds func() bool) bool {
-	for end := time.Now().Add(patience); !holds(); {
+func (l *lapse) within(timeout time.Duration, holds func() bool) bool {
+	for end := time.Now().Add(timeout); !holds(); {
 		if time.Now().After(end) || !sleep(l.ctx, 10*time.Millisecond) {
 			return false
 		}

@@ -73,8 +73,8 @@ func (d *Injector) pauseQuorum(stores []*cluster.Process) {
 	d.wait(2500, 3000)
 }
 
-// claimPatience allows for a room that must first settle, then wait a second for its new standby, and then wait its turn.
-const claimPatience = 4 * time.Second
+// claimTimeout allows for a room that must first settle, then wait a second for its new standby, and then wait its turn.
+const claimTimeout = 4 * time.Second
 
 // drainUntilClaim drains a room's owner, and returns once the store's leader logs the room's
 // move. No client hears of that before the cut. The taker is nil if the room does not move.
@@ -91,7 +91,7 @@ func (d *Injector) drainUntilClaim(room int, leader *cluster.Process) (giver, ta
 	moved := regexp.MustCompile(`room=` + crowd.RoomName(room) + ` why=drain from=\S+ to=(\S+) `)
 	d.hit(record.Drain, giver, "")
 	text := make([]byte, 64<<10)
-	for deadline := time.Now().Add(claimPatience); time.Now().Before(deadline); time.Sleep(100 * time.Microsecond) {
+	for deadline := time.Now().Add(claimTimeout); time.Now().Before(deadline); time.Sleep(100 * time.Microsecond) {
 		n, _ := file.ReadAt(text, from) // It always ends short.
 		if match := moved.FindSubmatch(text[:n]); match != nil {
 			return giver, d.Cluster.Process(string(match[1]))

@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	// patience is how long a server may take to come back or to stop.
-	patience = 20 * time.Second
+	// timeout is how long a server may take to come back or to stop.
+	timeout = 20 * time.Second
 	// rest keeps plays apart: a room whose owners keep dying within 3 s is rightly quarantined.
 	rest = 3100 * time.Millisecond
 )
@@ -234,15 +234,15 @@ func (d *Injector) undo(b *injection) {
 func (d *Injector) awaitExit(n *cluster.Process, told record.Time) {
 	select {
 	case <-n.Exited():
-	case <-time.After(patience):
-		d.Recorder.Incident(told, true, "%s is still running %v after SIGTERM", n.Name, patience)
+	case <-time.After(timeout):
+		d.Recorder.Incident(told, true, "%s is still running %v after SIGTERM", n.Name, timeout)
 	}
 }
 
 // settle waits until every node is ready, and every store node votes.
 func (d *Injector) settle() bool {
 	from, trouble := d.Recorder.Now(), error(nil)
-	settled := crowd.Await(d.ctx, patience, func() bool {
+	settled := crowd.Await(d.ctx, timeout, func() bool {
 		for _, n := range d.nodes() {
 			if err := n.Check(d.ctx, "/readyz"); err != nil {
 				trouble = fmt.Errorf("%s: %w", n.Name, err)
@@ -261,7 +261,7 @@ func (d *Injector) settle() bool {
 			!slices.ContainsFunc(shard.GetNodes(), func(n *adminpb.Node) bool { return !n.Voting || !n.Reachable })
 	})
 	if !settled && d.ctx.Err() == nil {
-		d.Recorder.Incident(from, true, "not well %v after %s: %v", patience, d.play, trouble)
+		d.Recorder.Incident(from, true, "not well %v after %s: %v", timeout, d.play, trouble)
 	}
 	return settled
 }

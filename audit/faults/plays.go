@@ -163,13 +163,13 @@ func cutting(choose func(*Injector) *cluster.Process, from ...cluster.Role) func
 func drainByAPI(d *Injector) {
 	n := d.worker()
 	b := d.inject(record.Drain, n, byAPI, func() { d.admin(http.MethodPut, "/v1/workers/"+n.Name+"/drain", new(adminpb.Workers)) })
-	drained := crowd.Await(d.ctx, patience, func() bool {
+	drained := crowd.Await(d.ctx, timeout, func() bool {
 		var list adminpb.Workers
 		return d.admin(http.MethodGet, "/v1/workers", &list) &&
 			!slices.ContainsFunc(list.Workers, func(w *adminpb.Worker) bool { return w.Name == n.Name && w.Rooms > 0 })
 	})
 	if !drained {
-		d.Recorder.Incident(b.From, true, "%s still has rooms %v into its drain", n.Name, patience)
+		d.Recorder.Incident(b.From, true, "%s still has rooms %v into its drain", n.Name, timeout)
 	}
 }
 

@@ -57,7 +57,7 @@ func (u *users) holdCall(ctx context.Context, name string, struck func(worker st
 	defer talker.Close()
 	defer listener.Close()
 	go talk(talker)
-	u.check(crowd.Await(ctx, patience, func() bool { _, silence := e.read(); return silence < silenceLimit }), "sound starts", "%s", name)
+	u.check(crowd.Await(ctx, timeout, func() bool { _, silence := e.read(); return silence < silenceLimit }), "sound starts", "%s", name)
 
 	var acknowledged []string
 	home, spared := listener.Session().Worker, true
@@ -71,7 +71,7 @@ func (u *users) holdCall(ctx context.Context, name string, struck func(worker st
 			u.check(silence < silenceLimit, "sound goes on at healthy workers", "%s: silent for %v", name, silence)
 		}
 	}
-	crowd.Await(ctx, patience, func() bool { got, _ := e.read(); return len(got) >= len(acknowledged) })
+	crowd.Await(ctx, timeout, func() bool { got, _ := e.read(); return len(got) >= len(acknowledged) })
 	got, silence := e.read()
 	u.check(len(got) > 0 && slices.Equal(got, acknowledged), "a feed has what was acknowledged", "%s: %v of %v", name, got, acknowledged)
 	err = errors.Join(talker.Err(), listener.Err())

@@ -24,8 +24,8 @@ const (
 	nameEvery  = 150 * time.Millisecond
 	// logLasts is how long an ended meeting's log stays. Its name can pass to a new shard only after that.
 	logLasts = 30 * time.Second
-	// patience is how long anything may take that must happen in the end.
-	patience = time.Minute
+	// timeout is how long anything may take that must happen in the end.
+	timeout = time.Minute
 )
 
 // Run adds two shards to a running cluster, prints what it checked, and reports whether all of that held.

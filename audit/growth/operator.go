@@ -72,13 +72,13 @@ func (o *operator) add(ctx context.Context) error {
 		}
 		commands.Wait()
 	}
-	o.check(crowd.Await(ctx, patience, func() bool { return set(shard+1, patience) }), "the command succeeds in the end", "shard %d", shard)
+	o.check(crowd.Await(ctx, timeout, func() bool { return set(shard+1, timeout) }), "the command succeeds in the end", "shard %d", shard)
 	if err := o.restartWith(ctx, shard); err != nil {
 		return err
 	}
 	for _, gateway := range o.gateways {
 		var status adminpb.Status
-		o.check(crowd.Await(ctx, patience, func() bool {
+		o.check(crowd.Await(ctx, timeout, func() bool {
 			o.try(ctx, gateway, call{method: http.MethodGet, path: "/v1/status", answer: &status})
 			return len(status.Shards) == shard+1 && !slices.ContainsFunc(status.Shards, func(s *adminpb.Shard) bool { return !s.Available })
 		}), "every gateway has the new list", "%v", &status)
@@ -96,7 +96,7 @@ func (o *operator) restartWith(ctx context.Context, shard int) error {
 		if err != nil {
 			return err
 		}
-		o.check(crowd.Await(ctx, patience, func() bool { return n.Check(ctx, "/readyz") == nil }), "a server with the new list is ready", "%s", n.Name)
+		o.check(crowd.Await(ctx, timeout, func() bool { return n.Check(ctx, "/readyz") == nil }), "a server with the new list is ready", "%s", n.Name)
 	}
 	return nil
 }

@@ -25,25 +25,25 @@ func (u *users) lapse() bool {
 
 // meet holds one meeting after another, each with one person at every gateway.
 func (u *users) meet(ctx context.Context, name string) {
-	var lastLife, lastEpoch uint64
+	var lastMeetingID, lastEpoch uint64
 	for again := true; again; again = u.lapse() {
 		people := u.gather(ctx, name)
 		if slices.Contains(people, nil) {
 			return
 		}
 		u.running.Store(name, time.Now())
-		life := people[0].Roster().Life
+		meetingID := people[0].Roster().Life
 		// An owner that takes an ended meeting over may tell its people of the end, and begin the next one in the same epoch.
-		u.check(life > lastLife && life >= lastEpoch, "epochs rise", "%s: life %d after life %d and epoch %d", name, life, lastLife, lastEpoch)
+		u.check(meetingID > lastMeetingID && meetingID >= lastEpoch, "epochs rise", "%s: life %d after life %d and epoch %d", name, meetingID, lastMeetingID, lastEpoch)
 		for _, p := range people {
-			together := p.Roster().Life == life && crowd.Await(ctx, patience, func() bool { return len(p.Roster().Participants) == len(people) })
-			u.check(together, "a name has one meeting", "%s: %v beside life %d", name, p.Roster(), life)
+			together := p.Roster().Life == meetingID && crowd.Await(ctx, timeout, func() bool { return len(p.Roster().Participants) == len(people) })
+			u.check(together, "a name has one meeting", "%s: %v beside life %d", name, p.Roster(), meetingID)
 		}
 		u.rest(rand.N(3 * time.Second))
 		u.running.Delete(name)
-		crowd.Await(ctx, patience, func() bool { return people[0].EndRoom().Wait(ctx) == nil || people[0].Err() != nil })
+		crowd.Await(ctx, timeout, func() bool { return people[0].EndRoom().Wait(ctx) == nil || people[0].Err() != nil })
 		for _, p := range people {
-			lastLife, lastEpoch = life, max(lastEpoch, p.Session().Epoch)
+			lastMeetingID, lastEpoch = meetingID, max(lastEpoch, p.Session().Epoch)
 			p.Close()
 		}
 	}

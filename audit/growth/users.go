@@ -86,7 +86,7 @@ func (u *users) try(ctx context.Context, gateway string, c call) int {
 // ask repeats a call at any gateway for as long as the manual says that this is safe, and returns its last status.
 func (u *users) ask(ctx context.Context, c call) (status int) {
 	repeatable := c.key != "" || c.method == http.MethodGet
-	answered := crowd.Await(ctx, patience, func() bool {
+	answered := crowd.Await(ctx, timeout, func() bool {
 		status = u.try(ctx, anyOf(u.gateways...), c)
 		again := status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable || status == http.StatusGatewayTimeout && repeatable
 		if again {
@@ -100,7 +100,7 @@ func (u *users) ask(ctx context.Context, c call) (status int) {
 
 // join returns a client that is in its room, or the final refusal.
 func (u *users) join(ctx context.Context, claims token.Claims, cfg client.Config) (*client.Client, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	claims.Grants.Publish, claims.Grants.Subscribe = true, true
 	cfg.Token = u.sign(claims)

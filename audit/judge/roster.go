@@ -28,7 +28,7 @@ func (t *trial) checkRosters(r *room) {
 		}
 		shown[position] = append(shown[position], room.Roster)
 	})
-	state := model{life: r.log[1].GetEpoch(), people: map[uint32]*signalpb.Participant{}, tracks: map[uint32]*signalpb.Track{}}
+	state := model{meetingID: r.log[1].GetEpoch(), people: map[uint32]*signalpb.Participant{}, tracks: map[uint32]*signalpb.Track{}}
 	for position := uint64(1); position <= r.last; position++ {
 		state.apply(r.event(position))
 		for _, got := range shown[position] {
@@ -44,10 +44,10 @@ func (t *trial) checkRosters(r *room) {
 
 // model is a room's public state, as room.proto describes it.
 type model struct {
-	life     uint64
-	metadata string
-	people   map[uint32]*signalpb.Participant
-	tracks   map[uint32]*signalpb.Track
+	meetingID uint64
+	metadata  string
+	people    map[uint32]*signalpb.Participant
+	tracks    map[uint32]*signalpb.Track
 }
 
 func (m *model) apply(e *signalpb.Event) {
@@ -80,7 +80,7 @@ func (m *model) apply(e *signalpb.Event) {
 
 func (m *model) roster(position uint64) *signalpb.Roster {
 	return &signalpb.Roster{
-		Position: position, Life: m.life, Metadata: m.metadata,
+		Position: position, Life: m.meetingID, Metadata: m.metadata,
 		Participants: slices.SortedFunc(maps.Values(m.people), byID), Tracks: slices.SortedFunc(maps.Values(m.tracks), byID),
 	}
 }

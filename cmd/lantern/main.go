@@ -25,8 +25,8 @@ import (
 const (
 	// exitUsage is the exit status for a bad command line or configuration.
 	exitUsage = 2
-	// exitPatience is how long a process that is done waits for its log to be read.
-	exitPatience = 2 * time.Second
+	// exitTimeout is how long a process that is done waits for its log to be read.
+	exitTimeout = 2 * time.Second
 )
 
 // usageError is a mistake in the settings that is found after they have been parsed.
@@ -84,7 +84,7 @@ func main() {
 	var line commandLine
 	stderr := logging.NewWriter(os.Stderr)
 	exit := func(status int) {
-		stderr.Flush(exitPatience)
+		stderr.Flush(exitTimeout)
 		os.Exit(status)
 	}
 	parser := kong.Must(&line,
@@ -116,7 +116,7 @@ func main() {
 	command.BindTo(ctx, (*context.Context)(nil))
 	// The exit status is 1, unless the error has an ExitCode method.
 	parser.FatalIfErrorf(command.Run())
-	stderr.Flush(exitPatience)
+	stderr.Flush(exitTimeout)
 }
 
 func prepareServer(role string) {

@@ -12,8 +12,8 @@ import (
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
-// shardsPatience is how long a change of the list waits for shards that are slow.
-const shardsPatience = time.Minute
+// shardsTimeout is how long a change of the list waits for shards that are slow.
+const shardsTimeout = time.Minute
 
 type shardsCommand struct {
 	Set shardsSetCommand `cmd:"" help:"Make the stores in --store the cluster's shards. Shards can be added at the end under calls. To take one out, all must be empty. It is safe to repeat."`
@@ -33,7 +33,7 @@ func (c *shardsSetCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, shardsPatience)
+	ctx, cancel := context.WithTimeout(ctx, shardsTimeout)
 	defer cancel()
 	list, unready, err := shards.SetList(ctx, shards.Config{Shards: addresses, IDs: ids, TLS: admin.ClientTLS(credentials.Store), Hello: &clusterpb.Hello{}})
 	if err != nil {

@@ -19,12 +19,12 @@ const (
 // Watch ends the process if progress stays the same for too long, unless it is 0, which
 // means idle. Nothing else can stop a goroutine that spins. It counts only the time in which
 // the process could run, so one that is paused or starved is not taken to be stuck.
-func Watch(what string, progress *atomic.Int64, patience time.Duration) (stop func()) {
+func Watch(what string, progress *atomic.Int64, timeout time.Duration) (stop func()) {
 	stopped := make(chan struct{})
 	go func() {
 		var last int64
-		every := patience / watchdogLooks
-		for stood := time.Duration(0); stood < patience; {
+		every := timeout / watchdogLooks
+		for stood := time.Duration(0); stood < timeout; {
 			wait, began, used := UntilNext(every), time.Now(), usage.CPUSeconds()
 			select {
 			case <-stopped:
@@ -36,7 +36,7 @@ func Watch(what string, progress *atomic.Int64, patience time.Duration) (stop fu
 				last, stood = now, 0
 			}
 		}
-		exitStuck(fmt.Sprintf("%s has made no progress for %v", what, patience))
+		exitStuck(fmt.Sprintf("%s has made no progress for %v", what, timeout))
 	}()
 	return func() { close(stopped) }
 }

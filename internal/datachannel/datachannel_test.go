@@ -571,7 +571,7 @@ func FuzzReceive(f *testing.F) {
 	})
 }
 
-func TestALongOutageDoesNotUseUpTheClientsPatience(t *testing.T) {
+func TestALongOutageDoesNotUseUpTheClientsTimeout(t *testing.T) {
 	play(t, 1, func(r *rig) {
 		sent := []string{numbered(0, 5), numbered(1, 2000)}
 		r.unsafe = true

@@ -19,12 +19,12 @@ import (
 	"github.com/lanternwork/lantern/token"
 )
 
-// finishPatience is how long a stop waits for the files of its recordings.
-const finishPatience = time.Minute
+// finishTimeout is how long a stop waits for the files of its recordings.
+const finishTimeout = time.Minute
 
 // finishRecordings stops the cluster's recordings, waits for their files, and says where those are.
 func finishRecordings(c *cluster.Cluster, folder string, out io.Writer) error {
-	ctx, cancel := context.WithTimeout(c.Context(), finishPatience)
+	ctx, cancel := context.WithTimeout(c.Context(), finishTimeout)
 	defer cancel()
 	api, err := adminOf(ctx, c)
 	if err != nil {

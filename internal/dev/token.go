@@ -17,8 +17,8 @@ import (
 	"github.com/lanternwork/lantern/token"
 )
 
-// gatewayPatience is how long a gateway has to answer.
-const gatewayPatience = 2 * time.Second
+// gatewayTimeout is how long a gateway has to answer.
+const gatewayTimeout = 2 * time.Second
 
 var guestGrants = token.Grants{Publish: true, Subscribe: true}
 
@@ -89,7 +89,7 @@ func (p *panel) ask(method, path string, in, out proto.Message) error {
 		return err
 	}
 	for _, gateway := range p.cluster.Processes(cluster.Gateway) {
-		ctx, cancel := context.WithTimeout(p.cluster.Context(), gatewayPatience)
+		ctx, cancel := context.WithTimeout(p.cluster.Context(), gatewayTimeout)
 		err = admin.Client{URL: gateway.URL(), Token: signed, Transport: p.cluster.HTTPClient().Transport}.Call(ctx, method, path, in, out)
 		cancel()
 		if err == nil || isNotFound(err) {

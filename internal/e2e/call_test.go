@@ -16,8 +16,8 @@ import (
 	"github.com/lanternwork/lantern/token"
 )
 
-// patience is far above every timing target, which the benchmarks hold.
-const patience = time.Minute
+// timeout is far above every timing target, which the benchmarks hold.
+const timeout = time.Minute
 
 // recovery is as long as a gateway lets a client be silent, so a handoff that had to wait for that fails.
 const recovery = 15 * time.Second
@@ -48,7 +48,7 @@ func (c *call) check(err error) {
 }
 
 func (c *call) context() context.Context {
-	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(c.t.Context(), timeout)
 	c.t.Cleanup(cancel)
 	return ctx
 }
@@ -56,7 +56,7 @@ func (c *call) context() context.Context {
 // await polls until problem returns nil.
 func (c *call) await(problem func() error) {
 	c.t.Helper()
-	c.awaitWithin(patience, problem)
+	c.awaitWithin(timeout, problem)
 }
 
 // awaitWithin does not count the time for which the machine stood still.
@@ -220,7 +220,7 @@ func receive[T any](t *testing.T, from <-chan T) T {
 	select {
 	case v := <-from:
 		return v
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		t.Fatal("nothing happened")
 		panic("unreachable")
 	}

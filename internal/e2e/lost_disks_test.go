@@ -54,7 +54,7 @@ func (l *meetingLog) is(want ...string) error {
 }
 
 // The one copy that is left may lack index ceilings that were in use. So the room
-// goes on with what the app decided, but in a new life and under new keys.
+// goes on with what the app decided, but in a new meeting and under new keys.
 func TestRoomOutlivesAMajorityOfDisks(t *testing.T) {
 	t.Parallel()
 	recovered := func(c *call, lost []*cluster.Process) {

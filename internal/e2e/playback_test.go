@@ -10,8 +10,8 @@ import (
 	"github.com/lanternwork/lantern/client"
 )
 
-// fetchedFrames is the most sound that a successor fetches. Only that many frames at the start of an epoch may come in any order.
-const fetchedFrames = int(time.Second / audioInterval)
+// retransmittedFrames is the most sound that a successor has retransmitted. Only that many frames at the start of an epoch may come in any order.
+const retransmittedFrames = int(time.Second / audioInterval)
 
 // playback is what one slot has played, in the order in which a jitter buffer would play it.
 type playback struct {
@@ -43,10 +43,10 @@ func (p *playback) play(f *client.Frame) (stamp, error) {
 	return s, err
 }
 
-// placeOf puts a frame last, unless it is fetched sound that live sound of the same epoch has overtaken.
+// placeOf puts a frame last, unless it is retransmitted sound that live sound of the same epoch has overtaken.
 func (p *playback) placeOf(f stampedFrame) int {
 	place := len(p.frames)
-	if f.Video || p.before(place-fetchedFrames).Epoch == f.Epoch {
+	if f.Video || p.before(place-retransmittedFrames).Epoch == f.Epoch {
 		return place
 	}
 	for p.before(place).Origin == f.Origin && p.before(place).number > f.number {
@@ -91,7 +91,7 @@ func (f stampedFrame) missingSince(last stampedFrame) int {
 func TestPlaybackTakesLateSoundOnlyInItsOwnHole(t *testing.T) {
 	type sound struct{ epoch, number, timestamp uint32 }
 	var long []sound
-	for n := range uint32(fetchedFrames) {
+	for n := range uint32(retransmittedFrames) {
 		long = append(long, sound{2, 15 + n, 150 + 10*n})
 	}
 	for name, c := range map[string]struct {

@@ -29,7 +29,7 @@ func TestAdminCalls(t *testing.T) {
 		"an empty recipient is not everybody":       testEmptyRecipient,
 		"a name that is not UTF-8 is refused":       testLatin1Names,
 		"a repeat gets the first answer":            testRepeats,
-		"a named life is not the next":              testNamedLife,
+		"a named life is not the next":              testNamedMeetingID,
 		"a redirect is an error":                    testRedirect,
 		"a removal can be lifted":                   testReadmit,
 		"the log hides private messages":            testPrivateLog,
@@ -157,7 +157,7 @@ func testRepeats(t *testing.T, l *live) {
 	contains(t, l.want(200, "GET /v1/rooms/again", ""), `"identity": "ada"`, `"metadata": ""`, `"attributes": {}`)
 }
 
-func testNamedLife(_ *testing.T, l *live) {
+func testNamedMeetingID(_ *testing.T, l *live) {
 	end := fmt.Sprint("DELETE /v1/rooms/lives?life=", l.enter("lives", "ada").last.GetRoster().GetLife())
 	l.want(200, end, "")
 	l.enter("lives", "bob")

@@ -90,7 +90,7 @@ func checkUndecidedRepeats(t *testing.T, clusterVersion uint32) {
 				first := try("key", busy, http.StatusServiceUnavailable)
 				second := try("key", ended, http.StatusNotFound)
 				for _, m := range []*clusterpb.Command{first, second} {
-					if m.GetLife() != m.GetEpoch() || m.GetPosition() != 0 || time.UnixMicro(m.GetFirstTriedUs()).Sub(began).Abs() > 10*time.Millisecond {
+					if m.GetMeetingId() != m.GetEpoch() || m.GetPosition() != 0 || time.UnixMicro(m.GetFirstTriedUs()).Sub(began).Abs() > 10*time.Millisecond {
 						t.Errorf("the call was first tried at %d, and the owner got {%v}", began.UnixMicro(), m)
 					}
 				}

@@ -39,7 +39,7 @@ func TestOneCustomersKeySeesAndJoinsNoOthersRooms(t *testing.T) {
 		for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
 			if got, answer := l.curl(admin, "GET /v1/rooms", ""); got == want {
 				return
-			} else if time.Since(began) > patience {
+			} else if time.Since(began) > timeout {
 				t.Fatalf("the key gets %d %s, want %d", got, answer, want)
 			}
 		}

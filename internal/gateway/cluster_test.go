@@ -82,7 +82,7 @@ func (c *caller) change(change *signalpb.Change) *signalpb.Event {
 	decides := func(e *signalpb.Event) bool {
 		return e.GetActor() == c.last.GetParticipant() && e.GetCounter() == c.counter
 	}
-	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(100 * time.Millisecond) {
 		c.counter++
 		c.request(&signalpb.Request{Counter: c.counter, Attachment: c.last.GetAttachment(), Change: change})
 		refusal := c.until(func(m *signalpb.ServerMessage) bool {
@@ -118,7 +118,7 @@ func (c *caller) publish() uint32 {
 
 // readiness asks a process's ops port on a connection of its own, and returns the answer or the error.
 func (l *live) readiness(p *cluster.Process) string {
-	ctx, cancel := context.WithTimeout(l.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(l.t.Context(), timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.Ops.String()+"/readyz", nil)
 	must(l.t, err)
@@ -250,7 +250,7 @@ func TestAGatewayStartedInAnOutageServesResumes(t *testing.T) {
 
 func eventually(t *testing.T, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !holds(); time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the condition never held")
 		}

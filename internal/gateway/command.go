@@ -22,7 +22,7 @@ const commandRecheck = 50 * time.Millisecond
 // command has a room's owner decide a change. It only dates the call: the room decides what that is for.
 // A call with a key comes with what its caller says of earlier tries, to which this adds what the gateway remembers.
 func (g *gateway) command(ctx context.Context, m *clusterpb.Command, try *admin.Try) (*clusterpb.FromWorker, error) {
-	m.LifeImplied = m.GetLife() == 0
+	m.MeetingIdImplied = m.GetMeetingId() == 0
 	if m.GetDigest() == 0 {
 		return g.pursue(ctx, m, admin.Try{First: time.Now()})
 	}
@@ -74,7 +74,7 @@ func (g *gateway) pursue(ctx context.Context, m *clusterpb.Command, try admin.Tr
 				if !try.Repeat && m.GetFirstTriedUs() == 0 {
 					m.Position = reply.GetEnd()
 				}
-				m.Life = cmp.Or(m.GetLife(), reply.GetClaim().GetEpoch())
+				m.MeetingId = cmp.Or(m.GetMeetingId(), reply.GetClaim().GetEpoch())
 				m.FirstTriedUs, timedBy = (g.store.Time(shard) - time.Since(try.First)).Microseconds(), shard // Each shard has its own clock.
 				if m.GetPosition() != 0 {                                                                     // The time may overrule that, so it must not be too early.
 					m.FirstTriedUs += g.store.MaxLag(shard).Microseconds()
@@ -151,7 +151,7 @@ type answer chan *clusterpb.FromWorker
 func (a answer) hear(m *clusterpb.FromWorker) {
 	switch m.GetKind().(type) {
 	case *clusterpb.FromWorker_Outcome, *clusterpb.FromWorker_Connections, *clusterpb.FromWorker_Assignment, *clusterpb.FromWorker_AgentAnswer, *clusterpb.FromWorker_Invited:
-		a.put(&clusterpb.FromWorker{Kind: m.GetKind(), Life: m.GetLife()})
+		a.put(&clusterpb.FromWorker{Kind: m.GetKind(), MeetingId: m.GetMeetingId()})
 	default:
 		a.put(nil)
 	}

@@ -18,7 +18,7 @@ func TestACommandNamesTheMeetingThatItFirstFound(t *testing.T) {
 		r.store.delete("r")
 		r.store.move([]string{"r"}, r.workers[1])
 		s := r.workers[1].next()
-		if second := s.GetCommand(); first.GetLife() != firstEpoch || second.GetLife() != firstEpoch || second.GetEpoch() != firstEpoch+1 || !second.GetLifeImplied() {
+		if second := s.GetCommand(); first.GetMeetingId() != firstEpoch || second.GetMeetingId() != firstEpoch || second.GetEpoch() != firstEpoch+1 || !second.GetMeetingIdImplied() {
 			t.Fatalf("the first meeting's owner got %v, and the second's %v", first, second)
 		}
 		over := &signalpb.Event{Kind: &signalpb.Event_Rejected{Rejected: &signalpb.Error{Code: signalpb.Error_CODE_NOT_FOUND}}}

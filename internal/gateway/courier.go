@@ -10,15 +10,15 @@ import (
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
-// courierPatience is how long a link to a failed worker lasts, its dial included. The sender asks again.
-const courierPatience = 3 * time.Second
+// courierTimeout is how long a link to a failed worker lasts, its dial included. The sender asks again.
+const courierTimeout = 3 * time.Second
 
 // passOn takes one worker's evictions to another. A failed worker is no longer in the fleet, so
 // this needs a link of its own. All of that worker's successors ask, and they share the link.
 func (g *gateway) passOn(m *clusterpb.Evictions) {
 	address := m.GetOf().GetAddress()
 	dial, _ := g.couriers.LoadOrStore(address, sync.OnceValues(func() (*link.Conn, error) {
-		ctx, cancel := context.WithTimeout(g.ctx, courierPatience)
+		ctx, cancel := context.WithTimeout(g.ctx, courierTimeout)
 		conn, err := link.Dial(ctx, address, g.credentials.ClientTLS(credentials.Worker))
 		context.AfterFunc(ctx, func() {
 			cancel()

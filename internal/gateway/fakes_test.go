@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// patience bounds every wait for something that must happen.
-	patience = 20 * time.Second
+	// timeout bounds every wait for something that must happen.
+	timeout = 20 * time.Second
 	// firstEpoch is the first of era 1.
 	firstEpoch = 1 << 32
 )
@@ -61,7 +61,7 @@ func take[T any](t testing.TB, from <-chan T) T {
 	select {
 	case v := <-from:
 		return v
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		t.Fatalf("no %T came", *new(T))
 		panic("unreachable")
 	}
@@ -127,7 +127,7 @@ func startStore(t testing.TB, listener net.Listener, set *credentials.Set, worke
 		}
 		list := s.list.Load()
 		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_ShardList{ShardList: list}})
-		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: 1, Progress: 1, Store: s.id, ClusterVersion: s.version.Load(), ListVersion: list.GetVersion(), History: s.history.Load(), Era: s.founded.Load(), Founded: s.founded.Load() != 0, TimeUs: time.Now().UnixMicro() + s.skewUs.Load()}}})
+		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: 1, Progress: 1, Store: s.id, ClusterVersion: s.version.Load(), ListVersion: list.GetVersion(), Lineage: s.history.Load(), Era: s.founded.Load(), Founded: s.founded.Load() != 0, TimeUs: time.Now().UnixMicro() + s.skewUs.Load()}}})
 	}
 	s.serve(t, listener, set.ServerTLS(), leaderHeartbeat, func(conn *link.Conn) {
 		for m := new(clusterpb.ToStore); conn.Receive(m) == nil; m = new(clusterpb.ToStore) {
@@ -207,7 +207,7 @@ func (s *fakeStore) publishCopy() {
 }
 
 func (s *fakeStore) claim(name string, owner *logpb.Worker) *clusterpb.Ownership {
-	s.rooms[name] = &logpb.Claim{Epoch: s.next, Owner: owner, History: s.history.Load()}
+	s.rooms[name] = &logpb.Claim{Epoch: s.next, Owner: owner, Lineage: s.history.Load()}
 	s.next++
 	return &clusterpb.Ownership{Room: name, Epoch: s.rooms[name].GetEpoch(), Worker: owner.GetId()}
 }
@@ -306,7 +306,7 @@ func startWorker(t testing.TB, listener net.Listener, set *credentials.Set, id u
 			case m.GetResumes() != nil && !w.keepsBatches.Load():
 				for _, item := range m.GetResumes().GetItems() {
 					attach := &clusterpb.Attach{
-						Room: m.GetResumes().GetRoom(), Epoch: m.GetResumes().GetEpoch(), Secret: item.Secret, Life: item.Life, Participant: item.Participant,
+						Room: m.GetResumes().GetRoom(), Epoch: m.GetResumes().GetEpoch(), Secret: item.Secret, MeetingId: item.MeetingId, Participant: item.Participant,
 						Position: item.Position, Served: item.Served, Fallback: item.Fallback, Ssrcs: item.Ssrcs, TransportSequence: item.TransportSequence,
 					}
 					w.inbox <- session{&clusterpb.ToWorker{Session: item.Session, Kind: &clusterpb.ToWorker_Attach{Attach: attach}, StoreAvailable: m.StoreAvailable}, conn}

@@ -268,7 +268,7 @@ func (g *gateway) stop(server *http.Server) {
 		}
 	})
 	calls.Go(func() {
-		ctx, cancel := context.WithTimeout(g.ctx, rtc.EvictionPatience+stopGrace)
+		ctx, cancel := context.WithTimeout(g.ctx, rtc.EvictionTimeout+stopGrace)
 		defer cancel()
 		g.livekit.Stop(ctx)
 	})

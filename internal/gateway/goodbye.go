@@ -15,8 +15,8 @@ import (
 
 const (
 	goodbyeRetry = 250 * time.Millisecond
-	// goodbyePatience is as long as an owner keeps anybody's place. As there, store outages do not count.
-	goodbyePatience = 5 * time.Minute
+	// goodbyeTimeout is as long as an owner keeps anybody's place. As there, store outages do not count.
+	goodbyeTimeout = 5 * time.Minute
 	// maxGoodbyes bounds the sessions that a gateway keeps for clients who have gone. Any more wait out their time in the room.
 	maxGoodbyes = 20_000
 )
@@ -85,7 +85,7 @@ func (c *client) leaveRoom(r *localRoom, beacon *signalpb.Goodbye) {
 
 // askToLeave returns when the participant has left.
 func (c *client) askToLeave(r *localRoom) {
-	for left, over := goodbyePatience, false; left > 0; {
+	for left, over := goodbyeTimeout, false; left > 0; {
 		r.do(func(time.Time, *session.Room) {
 			over = c.session.AskToLeave()
 			if r.Store().Outage == nil {

@@ -123,7 +123,7 @@ func (w *fakeWorker) withdrawn(t *testing.T) session {
 	return s
 }
 
-func TestAJoinThatIsGivenUpIsWithdrawnAndItsStayIsEnded(t *testing.T) {
+func TestAJoinThatIsGivenUpIsWithdrawnAndItsSessionIsEnded(t *testing.T) {
 	for name, answer := range map[string]func(session){"a participant": func(s session) { s.accept(7) }, "a guest": session.hold} {
 		t.Run(name, func(t *testing.T) {
 			inRig(t, 2, func(t *testing.T, r *rig) {

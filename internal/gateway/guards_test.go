@@ -202,8 +202,8 @@ func TestRoutesCarryShortTURNCredentialsThatAreRenewed(t *testing.T) {
 			mac.Write([]byte(server.GetUsername()))
 			var expiry int64
 			_, _ = fmt.Sscanf(server.GetUsername(), "%d:", &expiry)
-			life := time.Until(time.Unix(expiry, 0))
-			if server.GetUrls()[0] != url || server.GetCredential() != base64.StdEncoding.EncodeToString(mac.Sum(nil)) || life <= 14*time.Minute || life > 15*time.Minute {
+			lifetime := time.Until(time.Unix(expiry, 0))
+			if server.GetUrls()[0] != url || server.GetCredential() != base64.StdEncoding.EncodeToString(mac.Sum(nil)) || lifetime <= 14*time.Minute || lifetime > 15*time.Minute {
 				t.Errorf("got %v", server)
 			}
 		}

@@ -131,7 +131,7 @@ func TestReachReports(t *testing.T) {
 		r.enter("r", 2)
 		await := func(want func(*clusterpb.ReachReport) bool) {
 			t.Helper()
-			for deadline := time.Now().Add(patience); !want(take(t, r.store.reachReports)); {
+			for deadline := time.Now().Add(timeout); !want(take(t, r.store.reachReports)); {
 				if time.Now().After(deadline) {
 					t.Fatal("the sighting did not come")
 				}

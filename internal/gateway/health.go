@@ -23,9 +23,9 @@ const (
 	// the store for abstainFor.
 	stalledAfter = 300 * time.Millisecond
 	abstainFor   = 500 * time.Millisecond
-	// A gateway that has never had a shard waits startPatience for it, unready, before it
+	// A gateway that has never had a shard waits startTimeout for it, unready, before it
 	// judges it. They may be starting together, and news of a first quorum takes a while.
-	startPatience = 5 * time.Second
+	startTimeout = 5 * time.Second
 )
 
 // findings is what the watch has concluded, for every goroutine to read.
@@ -253,7 +253,7 @@ func (w *watch) judge(now time.Time, judging bool) {
 			synced: g.rooms.synced(shard), vouched: w.survey.vouched[shard], workerCounts: w.survey.byShard[shard],
 			counting: now.Before(w.counted), closeCall: closeCall,
 		}
-		if judging && (e.synced || now.Sub(w.started) >= startPatience) || e.available {
+		if judging && (e.synced || now.Sub(w.started) >= startTimeout) || e.available {
 			j.weigh(now, e)
 		} else {
 			j.abstain()

@@ -29,7 +29,7 @@ func (c *client) hello(m *signalpb.ClientMessage) (name string, hello session.He
 		return name, hello, cmp.Or(problem, hello.Unverified)
 	case *signalpb.ClientMessage_Resume:
 		name, hello, problem = c.resume(kind.Resume)
-		// Clients of the first two releases state neither. A meeting that the first began has no life.
+		// Clients of the first two releases state neither. A meeting that the first began has no meeting id.
 		hello.CannotRejoin = kind.Resume.GetLife() == 0 && m.GetPosition() == 0
 		return name, hello, problem
 	}
@@ -40,8 +40,8 @@ func (c *client) hello(m *signalpb.ClientMessage) (name string, hello session.He
 type permit struct {
 	room      string
 	admission *clusterpb.Admission
-	// life is the one meeting that it is for, or 0.
-	life         uint64
+	// meetingID is the one meeting that it is for, or 0.
+	meetingID    uint64
 	expectedSize uint32
 	// expired is for a repeated join, which holds only if an earlier try has got in.
 	expired bool
@@ -79,7 +79,7 @@ func (c *client) join(m *signalpb.Join) (name string, hello session.Hello, probl
 	}
 	check := c.g.byToken
 	if len(m.GetPass()) > 0 {
-		check = c.g.byPass
+		check = c.g.byTransferToken
 	}
 	p, err := check(m)
 	if err != nil {
@@ -114,7 +114,7 @@ func (c *client) join(m *signalpb.Join) (name string, hello session.Hello, probl
 	}
 	return p.room, session.Hello{
 		Secret:       m.GetSecret(),
-		Life:         cmp.Or(p.life, m.GetLife()),
+		MeetingID:    cmp.Or(p.meetingID, m.GetLife()),
 		CannotRejoin: m.AgeMs == nil,
 		Asked:        c.accepted.Add(-session.AgeOf(m)),
 		Expired:      p.expired,
@@ -139,7 +139,7 @@ func (c *client) resume(m *signalpb.Resume) (name string, hello session.Hello, p
 		return "", hello, session.Failure(signalpb.Error_CODE_RESUME, cutOffMessage)
 	}
 	hello = session.Hello{
-		Secret: m.GetSecret(), Life: m.GetLife(), Participant: m.GetParticipant(), Position: m.GetPosition(),
+		Secret: m.GetSecret(), MeetingID: m.GetLife(), Participant: m.GetParticipant(), Position: m.GetPosition(),
 		SSRCs: m.GetSsrcs(), Sequence: m.GetTransportSequence(), Probe: m.GetProbe(),
 	}
 	c.g.openTicket(m.GetRoom(), m.GetTicket(), &hello)

@@ -70,7 +70,7 @@ func TestAResumeNamesItsMeeting(t *testing.T) {
 		c, _ := r.enter("r", 1)
 		r.store.move([]string{"r"}, r.workers[1])
 		want := func(from string) {
-			if got := r.workers[1].next().GetAttach(); got.GetLife() != firstEpoch {
+			if got := r.workers[1].next().GetAttach(); got.GetMeetingId() != firstEpoch {
 				t.Errorf("from %s, the owner gets %v", from, got)
 			}
 		}
@@ -100,21 +100,21 @@ func TestOnlyAGuestWhoseConnectionHoldsKeepsHerPlaceInANewEra(t *testing.T) {
 		guest := r.dial()
 		guest.join(r.sign(token.Claims{Room: "r", Identity: "ada", Expires: time.Now().Add(2 * time.Second)}), false)
 		r.workers[0].next().hold()
-		life := guest.next().GetEpoch()
+		meetingID := guest.next().GetEpoch()
 		for range 5 {
 			time.Sleep(5 * time.Second)
 			guest.quiet()
 		}
 		r.store.newEra()
 		next := r.workers[0].next()
-		if join := next.GetAttach(); !join.GetAdmission().GetCarriedOver() || join.GetLife() != 0 || join.GetEpoch() <= life {
+		if join := next.GetAttach(); !join.GetAdmission().GetCarriedOver() || join.GetMeetingId() != 0 || join.GetEpoch() <= meetingID {
 			t.Fatalf("the next owner gets %v", join)
 		}
 		next.hold()
 		if m := guest.next(); m.GetWaitingRoom() == nil {
 			t.Errorf("the guest gets %v", m)
 		}
-		sleeper := r.retry(r.dial(), &signalpb.Join{Life: life})
+		sleeper := r.retry(r.dial(), &signalpb.Join{Life: meetingID})
 		r.workers[0].nextAttach().sendToJoinAgain(t)
 		sleeper.closed(signalpb.Error_CODE_REJOIN)
 	})
@@ -131,7 +131,7 @@ func (w *fakeWorker) nextAttach() session {
 // sendToJoinAgain answers as an owner does, which must be able to tell that the session is of the first era.
 func (s session) sendToJoinAgain(t *testing.T) {
 	t.Helper()
-	if a := s.GetAttach(); a.GetLife()>>32 != 1 || a.GetEpoch()>>32 != 2 || a.GetAdmission().GetCarriedOver() {
+	if a := s.GetAttach(); a.GetMeetingId()>>32 != 1 || a.GetEpoch()>>32 != 2 || a.GetAdmission().GetCarriedOver() {
 		t.Errorf("the owner gets %v", a)
 	}
 	s.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Closed{Closed: &signalpb.Error{Code: signalpb.Error_CODE_REJOIN}}})
@@ -146,7 +146,7 @@ func (s session) recover(t *testing.T) {
 	}
 }
 
-// A stay is recovered before its client is invited, so a rejoin that finds no room has none to continue.
+// A session is recovered before its client is invited, so a rejoin that finds no room has none to continue.
 func TestARejoinMakesNoRoom(t *testing.T) {
 	inRig(t, 1, func(_ *testing.T, r *rig) {
 		for range 2 {
@@ -355,13 +355,13 @@ func TestAGuestsLeaveReachesTheOwner(t *testing.T) {
 	})
 }
 
-func TestAPassWithAnInvitationMakesNoRoom(t *testing.T) {
+func TestATransferTokenWithAnInvitationMakesNoRoom(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
 		set, err := credentials.Load(filepath.Join(r.secrets, string(credentials.Gateway)))
 		must(t, err)
-		pass, err := proto.Marshal(&logpb.Pass{From: "a", To: "r", Invited: true, UntilUs: 1, Participant: &signalpb.Participant{Identity: "ada"}})
+		transferToken, err := proto.Marshal(&logpb.TransferToken{From: "a", To: "r", Invited: true, UntilUs: 1, Participant: &signalpb.Participant{Identity: "ada"}})
 		must(t, err)
-		r.retry(r.dial(), &signalpb.Join{Pass: set.Seal(pass, []byte("\x00pass"))}).closed(signalpb.Error_CODE_FORBIDDEN)
+		r.retry(r.dial(), &signalpb.Join{Pass: set.Seal(transferToken, []byte("\x00pass"))}).closed(signalpb.Error_CODE_FORBIDDEN)
 		r.wantNoRoom()
 	})
 }

@@ -10,7 +10,7 @@ import (
 // invite asks a room to take the people whom another wants to move there, and brings that one the answer.
 // A failure needs no report, since the first room asks again.
 func (g *gateway) invite(question *clusterpb.Invite) {
-	ctx, cancel := context.WithTimeout(g.ctx, courierPatience)
+	ctx, cancel := context.WithTimeout(g.ctx, courierTimeout)
 	defer cancel()
 	reply, _ := g.command(ctx, &clusterpb.Command{Room: question.GetTo(), Invite: question}, nil)
 	answer := reply.GetInvited()

@@ -33,7 +33,7 @@ func TestACordonedWorkerIsNeverReadyAfterARestart(t *testing.T) {
 		must(t, worker.Drain())
 		must(t, worker.Restart(t.Context()))
 		for says, began := "", time.Now(); !strings.Contains(says, "cordoned"); says = l.readiness(worker) {
-			if strings.TrimSpace(says) == "ok" || time.Since(began) > patience {
+			if strings.TrimSpace(says) == "ok" || time.Since(began) > timeout {
 				t.Fatalf("its /readyz says %q", says)
 			}
 		}

@@ -216,7 +216,7 @@ func (c *caller) request(m *signalpb.Request) {
 
 func (c *caller) receive() (*signalpb.ServerMessage, error) {
 	c.t.Helper()
-	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(c.t.Context(), timeout)
 	defer cancel()
 	_, data, err := c.ws.Read(ctx)
 	if ctx.Err() != nil {

@@ -84,7 +84,7 @@ func (r *localRoom) Store() session.Store {
 	store := session.Store{Expected: available || h.judging.Load() && !v.refuses(), EraStart: r.g.rooms.eraStart[shard].Load()}
 	store.NoWorker = r.g.noWorker(needed)
 	leader := r.g.store.LastHeartbeat(shard)
-	store.ID, store.History = leader.GetStore(), leader.GetHistory()
+	store.ID, store.Lineage = leader.GetStore(), leader.GetLineage()
 	store.NothingSurvived = leader.GetFounded() && leader.GetEra() == r.g.rooms.firstEra[shard].Load()
 	if store.EraStart != 0 { // Otherwise the store has never been heard.
 		store.Clock = r.g.store.Time(shard)

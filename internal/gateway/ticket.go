@@ -15,7 +15,7 @@ import (
 // A gateway that does not know its store names the one that the room's first ticket did.
 func (g *gateway) sealTicket(name string, shard int, claim *logpb.Claim, assumedStore uint64) []byte {
 	ticket := &clusterpb.Ticket{Epoch: claim.GetEpoch(), Owner: claim.GetOwner(), Commit: &clusterpb.LeaderHeartbeat{
-		Store: cmp.Or(uint64(g.store.StoreID(shard)), assumedStore), History: g.store.LastHeartbeat(shard).GetHistory(),
+		Store: cmp.Or(uint64(g.store.StoreID(shard)), assumedStore), Lineage: g.store.LastHeartbeat(shard).GetLineage(),
 	}}
 	return g.credentials.Seal(session.Encode(ticket), []byte(name))
 }
@@ -29,5 +29,5 @@ func (g *gateway) openTicket(name string, sealed []byte, hello *session.Hello) {
 		return
 	}
 	hello.Ticket = &logpb.Claim{Epoch: ticket.GetEpoch(), Owner: ticket.GetOwner()}
-	hello.StoreID, hello.History = ticket.GetCommit().GetStore(), ticket.GetCommit().GetHistory()
+	hello.StoreID, hello.Lineage = ticket.GetCommit().GetStore(), ticket.GetCommit().GetLineage()
 }

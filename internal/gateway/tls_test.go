@@ -43,7 +43,7 @@ func TestARenewedCertificateIsPickedUp(t *testing.T) {
 		if err := os.Rename(renewed, file); err != nil {
 			t.Fatal(err)
 		}
-		for deadline := time.Now().Add(patience); served().Equal(first); time.Sleep(100 * time.Millisecond) {
+		for deadline := time.Now().Add(timeout); served().Equal(first); time.Sleep(100 * time.Millisecond) {
 			if time.Now().After(deadline) {
 				t.Fatal("the old certificate is still served")
 			}

@@ -66,9 +66,9 @@ func (m *Monitor) avoid(w *Worker, why string, least time.Duration) {
 type crashRecord struct {
 	worker uint64
 	diedAt time.Time
-	// length is that of its back-off, and life is how long it ran.
-	length, life  time.Duration
-	followedCrash bool
+	// length is that of its back-off, and uptime is how long it ran.
+	length, uptime time.Duration
+	followedCrash  bool
 }
 
 func (m *Monitor) rememberDeath(w *Worker) {
@@ -87,10 +87,10 @@ func (m *Monitor) inheritBackOff(w *Worker) {
 	w.backOff.length, w.backOff.followsCrash = last.length, true
 	// It must outlast the other, to show that it is in no crash loop.
 	m.avoid(w, whyCrashed, last.length)
-	if last.life < MostAvoidance {
-		m.avoid(w, whyCrashed, min(2*last.life, MostAvoidance))
-	} else if last.followedCrash && last.life < slowLoop {
-		m.avoid(w, whyCrashed, 2*last.life)
+	if last.uptime < MostAvoidance {
+		m.avoid(w, whyCrashed, min(2*last.uptime, MostAvoidance))
+	} else if last.followedCrash && last.uptime < slowLoop {
+		m.avoid(w, whyCrashed, 2*last.uptime)
 	}
 }
 

@@ -44,8 +44,8 @@ type Observation struct {
 	// Suspected means that other workers no longer hear it, and Overdue that it has
 	// also left this node's probes unanswered for longer than it has lately stalled.
 	Suspected, Overdue bool
-	// Patience is how long that is, while it is Suspected.
-	Patience time.Duration
+	// Timeout is how long that is, while it is Suspected.
+	Timeout time.Duration
 	// Missed is Suspected on the word of a single observer. Workers that are
 	// cut off together take most of each other's observers along.
 	Missed bool
@@ -54,7 +54,7 @@ type Observation struct {
 // Lost reports whether the observer votes that the worker has failed.
 func (o *Observation) Lost() bool { return o.Closed || o.Silence >= o.timeout() }
 
-func (o *Observation) timeout() time.Duration { return max(FailAfter, o.ownPatience()) }
+func (o *Observation) timeout() time.Duration { return max(FailAfter, o.ownTimeout()) }
 
 // Lost returns a follower's suspicion report: the workers in its view that it votes have failed.
 func Lost(view []Observation) (lost []uint64) {

@@ -47,8 +47,8 @@ func (m *Monitor) whySlow(w *Worker, finding Finding) string {
 		return ""
 	case !w.Suspected:
 		return "no observer reported it"
-	case w.Patience > QuickAfter:
-		return cmp.Or(m.objection(w), "recent stalls or a recent start earned it "+w.Patience.String())
+	case w.Timeout > QuickAfter:
+		return cmp.Or(m.objection(w), "recent stalls or a recent start earned it "+w.Timeout.String())
 	}
 	return m.objection(w)
 }

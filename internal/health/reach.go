@@ -9,12 +9,12 @@ import (
 )
 
 const (
-	// reachReportLife is how long a gateway's report counts if it names no longer time.
-	reachReportLife = 400 * time.Millisecond
+	// reachReportLifetime is how long a gateway's report counts if it names no longer time.
+	reachReportLifetime = 400 * time.Millisecond
 	// A room moves if most of its people cannot reach its worker, but never for one person's firewall.
 	fewestLostInRoom = 2
-	// Gateways report within rescuePatience of each other, and the first must not decide where rooms go.
-	rescuePatience = 150 * time.Millisecond
+	// Gateways report within rescueTimeout of each other, and the first must not decide where rooms go.
+	rescueTimeout = 150 * time.Millisecond
 )
 
 type reachReport struct {
@@ -52,7 +52,7 @@ func (m *Monitor) Sight(now time.Time, gateway string, report *clusterpb.ReachRe
 	if r.reports == nil {
 		r.reports = map[string]reachReport{}
 	}
-	r.reports[gateway], r.changed = reachReport{report, now.Add(max(milliseconds(report.GetValidMs()), reachReportLife))}, true
+	r.reports[gateway], r.changed = reachReport{report, now.Add(max(milliseconds(report.GetValidMs()), reachReportLifetime))}, true
 }
 
 // assess brings the counts up to date, and reports whether most gateways have long lost the worker.
@@ -185,7 +185,9 @@ func (m *Monitor) GatewaysMissing() bool { return m.now.Sub(m.evidence.noGateway
 func (m *Monitor) Gateways() int { return m.evidence.gateways }
 
 // GatewaysHaveReported reports whether they have had time to tell this leader which workers they have lost.
-func (m *Monitor) GatewaysHaveReported() bool { return m.now.Sub(m.evidence.began) >= reachReportLife }
+func (m *Monitor) GatewaysHaveReported() bool {
+	return m.now.Sub(m.evidence.began) >= reachReportLifetime
+}
 
 // Blind reports whether a gateway has long lost every worker, while another has not.
 func (m *Monitor) Blind(gateway string) bool {
@@ -198,7 +200,7 @@ func (w *Worker) LostPeople() int { return w.lostPeople }
 
 // StrandedRooms returns the rooms that most of their people cannot reach. Size counts a room's people.
 func (w *Worker) StrandedRooms(size func(room string) int) (rooms []string) {
-	if !w.losing.Lasted(w.monitor.now, rescuePatience) {
+	if !w.losing.Lasted(w.monitor.now, rescueTimeout) {
 		return nil
 	}
 	for room, lost := range w.lostIn {

@@ -13,10 +13,10 @@ import (
 // wrong finding costs nobody a packet, and clients' word is enough for one.
 
 const (
-	// sickPatience lets workers that share a cause all report it before the first is drained.
-	sickPatience = 50 * time.Millisecond
-	// A stutter takes longer to show. So while the median worker has stood still too, the first to stutter waits for sharedStutterPatience.
-	sharedStutterPatience = 2 * time.Second
+	// sickTimeout lets workers that share a cause all report it before the first is drained.
+	sickTimeout = 50 * time.Millisecond
+	// A stutter takes longer to show. So while the median worker has stood still too, the first to stutter waits for sharedStutterTimeout.
+	sharedStutterTimeout = 2 * time.Second
 	// A worker is sick if it stutters, and is avoided from maxStolen. But there must be somewhere better
 	// to go, so its stalls or its stolen time must also be worseFactor times the median worker's.
 	maxStolen   = 0.4
@@ -68,12 +68,12 @@ func (m *Monitor) diagnose() {
 	}
 	mayEmpty := len(sick) > 0 && m.canSideline(sick, symptoms, fleet)
 	for i, w := range sick {
-		symptom, patience := symptoms[i], sickPatience
+		symptom, timeout := symptoms[i], sickTimeout
 		if symptom == WhyStutters && milliseconds(usualStall()) >= QuickAfter {
-			patience = sharedStutterPatience
+			timeout = sharedStutterTimeout
 		}
 		switch {
-		case mayEmpty && w.ailing.Lasted(m.now, patience):
+		case mayEmpty && w.ailing.Lasted(m.now, timeout):
 			m.avoid(w, symptom, MostAvoidance) // With its rooms gone it will look well, and idle.
 			if symptom == WhyImpaired && !w.Sidelined() {
 				w.link = linkLimit{w.work.Load(), m.now.Add(linkMemory)}

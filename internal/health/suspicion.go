@@ -17,9 +17,9 @@ import (
 const (
 	// SuspectAfter is the silence that observers report: three UDP heartbeats.
 	SuspectAfter = 30 * time.Millisecond
-	// SilenceEvery is how often they repeat that, and silenceLife how long one report counts.
-	SilenceEvery = 20 * time.Millisecond
-	silenceLife  = 3 * SilenceEvery
+	// SilenceEvery is how often they repeat that, and silenceLifetime how long one report counts.
+	SilenceEvery    = 20 * time.Millisecond
+	silenceLifetime = 3 * SilenceEvery
 	// ProbeEvery is how often a worker is probed while nothing is wrong. That shows
 	// that probes get through, so that their going unanswered means something.
 	ProbeEvery = 2 * time.Second
@@ -89,7 +89,7 @@ func (w *Observer) Reported(now time.Time, observer uint64, report *clusterpb.Si
 			x.silences = map[uint64]silence{}
 		}
 		x.silences[observer] = silence{
-			since: now.Add(-milliseconds(report.GetSilentMs())), expires: now.Add(silenceLife),
+			since: now.Add(-milliseconds(report.GetSilentMs())), expires: now.Add(silenceLifetime),
 			jitter: milliseconds(report.GetJitterMs()),
 		}
 	}
@@ -124,7 +124,7 @@ func (w *Observer) Probe(now time.Time) Probes {
 		began := x.assess(now, habit, &probes)
 		every := ProbeEvery
 		switch late := now.Sub(x.due); {
-		case x.Suspected && now.Sub(x.suspectedSince) < MaxPatience:
+		case x.Suspected && now.Sub(x.suspectedSince) < MaxTimeout:
 			every = urgentProbeEvery
 		case x.answers(now) && (len(x.silences) > 0 || late > 2*lateBy && late < probeGrace):
 			every = lateBy
@@ -133,7 +133,7 @@ func (w *Observer) Probe(now time.Time) Probes {
 		if len(x.silences) > 0 {
 			probes.Rest = min(probes.Rest, urgentProbeEvery)
 		}
-		if left := x.Patience - now.Sub(x.suspectedSince); x.Suspected && left > 0 {
+		if left := x.Timeout - now.Sub(x.suspectedSince); x.Suspected && left > 0 {
 			probes.Rest = min(probes.Rest, left)
 		}
 		if began || now.Sub(x.probed) > every-urgentProbeEvery/2 {
@@ -142,7 +142,7 @@ func (w *Observer) Probe(now time.Time) Probes {
 				x.unanswered++
 			}
 		}
-		if x.probed.After(x.answered) && now.Sub(x.probed) < MaxPatience { // Its answer is timed when it is read.
+		if x.probed.After(x.answered) && now.Sub(x.probed) < MaxTimeout { // Its answer is timed when it is read.
 			probes.Rest = min(probes.Rest, urgentProbeEvery)
 		}
 	}
@@ -162,7 +162,7 @@ func (x *watched) timeAnswer(now time.Time) {
 }
 
 // roundTrip leaves out the answers that a stall at either end has held up.
-func (x *watched) roundTrip() time.Duration { return min(slices.Min(x.roundTrips[:]), MaxPatience) }
+func (x *watched) roundTrip() time.Duration { return min(slices.Min(x.roundTrips[:]), MaxTimeout) }
 
 // assess follows one worker's silence from its start to its end, and reports whether it has just begun.
 func (x *watched) assess(now time.Time, habit func() time.Duration, probes *Probes) (began bool) {
@@ -174,12 +174,12 @@ func (x *watched) assess(now time.Time, habit func() time.Duration, probes *Prob
 	}
 	began = !x.Suspected
 	if began {
-		x.Suspected, x.suspectedSince, x.Patience = true, since, x.patience(now, habit())
+		x.Suspected, x.suspectedSince, x.Timeout = true, since, x.timeout(now, habit())
 		// Its observers soon forget a dead worker, whose next rare heartbeat might not be due by then.
 		x.ask(since) //mutant:suspect-is-due
 		probes.Ping, probes.Suspects, probes.Alarm = append(probes.Ping, x.ID), append(probes.Suspects, x.ID), true
 	}
-	if !x.Overdue && x.unanswered >= urgentProbes && now.Sub(since) >= x.Patience {
+	if !x.Overdue && x.unanswered >= urgentProbes && now.Sub(since) >= x.Timeout {
 		x.Overdue, probes.Alarm = true, true
 	}
 	return began

@@ -12,8 +12,8 @@ import (
 const (
 	// TestifyEvery is how often a follower repeats that it has lost a worker.
 	TestifyEvery = 100 * time.Millisecond
-	// suspicionReportLife is how long such a report counts if it is not repeated.
-	suspicionReportLife = 3 * TestifyEvery
+	// suspicionReportLifetime is how long such a report counts if it is not repeated.
+	suspicionReportLifetime = 3 * TestifyEvery
 
 	// doubtAfter is the silence after which a worker is passed over for rooms, and
 	// counts toward a mass silence. Workers that go quiet together reach
@@ -305,7 +305,7 @@ func (m *Monitor) votes(w *Worker) (votes int) {
 		votes++
 	}
 	for _, t := range m.evidence.observers {
-		if m.now.Sub(t.at) < suspicionReportLife && slices.Contains(t.lost, w.ID) {
+		if m.now.Sub(t.at) < suspicionReportLifetime && slices.Contains(t.lost, w.ID) {
 			votes++
 		}
 	}

@@ -26,8 +26,8 @@ const (
 	inquiryTakes = 700 * time.Millisecond
 	// fewestPooled is the witnesses of the smallest mass silence that sampling can meet.
 	fewestPooled = 3 * witnessesEach
-	// agreementLife covers the stragglers of a lost zone. They are those with the fewest witnesses left, and would not agree by themselves.
-	agreementLife = time.Second
+	// agreementLifetime covers the stragglers of a lost zone. They are those with the fewest witnesses left, and would not agree by themselves.
+	agreementLifetime = time.Second
 )
 
 // Arc is the workers' ids from First up to, but not including, End. They wrap around, and equal values mean all.
@@ -169,7 +169,7 @@ func (m *Monitor) poolWitnesses() {
 
 // confirmed reports whether gateways have lost a worker that the store has lost.
 func (m *Monitor) confirmed(w *Worker) bool {
-	pooled := w.witnesses < m.evidence.gateways && m.now.Sub(m.panel.agreed) < agreementLife //mutant:pooled-witnesses
+	pooled := w.witnesses < m.evidence.gateways && m.now.Sub(m.panel.agreed) < agreementLifetime //mutant:pooled-witnesses
 	return w.lostLinks > 0 && (2*w.lostLinks >= m.evidence.gateways || pooled)
 }
 
@@ -180,7 +180,7 @@ func (m *Monitor) inquire() {
 		disputed := w.lostLinks >= inquireAfter
 		if w.doubted() { // In a lost zone, it may have lost all of its witnesses too.
 			heldBack := m.evidence.guarded(m.now) && w.Lost() && !m.confirmed(w)
-			disputed = heldBack && (disputed || m.now.Sub(m.panel.agreed) < agreementLife)
+			disputed = heldBack && (disputed || m.now.Sub(m.panel.agreed) < agreementLifetime)
 		}
 		if !w.Failed() && w.work.Listed() && disputed { //mutant:inquiries
 			open = append(open, w)

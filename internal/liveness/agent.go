@@ -18,8 +18,8 @@ const (
 	BeatEvery = 10 * time.Millisecond
 	// sealAhead is how many heartbeats are sealed together. After a rest the caches are cold, and the first costs as much as the other 24.
 	sealAhead = 25
-	// watchLife is how long a Watch holds if it is not repeated.
-	watchLife = 3 * health.ProbeEvery
+	// watchLifetime is how long a Watch holds if it is not repeated.
+	watchLifetime = 3 * health.ProbeEvery
 	// maxBatches bounds the reading in one tick, so that a flood cannot stop the heartbeats.
 	maxBatches = 16
 )
@@ -65,7 +65,7 @@ type watch struct {
 
 // Watch takes the store's choice of observers. Any goroutine may call it.
 func (a *Agent) Watch(m *clusterpb.Watch) {
-	w := &watch{expires: time.Now().Add(watchLife)}
+	w := &watch{expires: time.Now().Add(watchLifetime)}
 	for _, spelled := range m.GetObservers() {
 		if address, err := netip.ParseAddrPort(spelled); err == nil {
 			w.observers = append(w.observers, address)

@@ -158,7 +158,7 @@ func TestOnlyAHealthyWorkerAnswersAndOnlyForItself(t *testing.T) {
 
 func TestAWatchLapses(t *testing.T) {
 	play(t, func(t *testing.T, p *pair) {
-		time.Sleep(watchLife)
+		time.Sleep(watchLifetime)
 		if len(p.subject.Observers()) > 0 {
 			t.Error("the worker still counts on its observers")
 		}

@@ -14,7 +14,7 @@ import (
 
 const (
 	// A worker asks for stallFactor times the longest stall that it has lately had. One of
-	// health.MaxPatience or more was a failure, and excuses no other.
+	// health.MaxTimeout or more was a failure, and excuses no other.
 	stallFactor = 2
 
 	sampleEvery = 500 * time.Millisecond
@@ -50,15 +50,15 @@ var (
 		Name: "lantern_worker_standstill_seconds", Help: "Times for which the worker sent no UDP heartbeat, from 30 ms up.",
 		Buckets: []float64{0.05, 0.07, 0.1, 0.15, 0.2, 0.3, 0.45, 1},
 	})
-	patienceSeconds = promauto.NewGauge(prometheus.GaugeOpts{
+	timeoutSeconds = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "lantern_worker_patience_seconds", Help: "How long a silence the worker asks to be excused. At 0.07 its failure is noticed soonest.",
 	})
 )
 
 // Steadiness is how far a worker's machine can be counted on to run it.
 type Steadiness struct {
-	// Patience is how long the worker may stand still without having failed.
-	Patience time.Duration
+	// Timeout is how long the worker may stand still without having failed.
+	Timeout time.Duration
 	// Longest is the longest that it, or one of its loops, lately has.
 	Longest  time.Duration
 	Stutters bool
@@ -109,23 +109,23 @@ func (s *steadiness) tick(now time.Time, delay time.Duration, watchedFromAfar bo
 	if watchedFromAfar {
 		steal *= stealFactor
 	}
-	patience := max(health.QuickAfter, min(steal, health.FailAfter), min(stallFactor*s.longest.At(now), health.MaxPatience))
+	timeout := max(health.QuickAfter, min(steal, health.FailAfter), min(stallFactor*s.longest.At(now), health.MaxTimeout))
 	if now.Sub(s.crowded) < crowdedFor {
-		patience = max(patience, health.FailAfter)
+		timeout = max(timeout, health.FailAfter)
 	}
-	patienceSeconds.Set(patience.Seconds())
+	timeoutSeconds.Set(timeout.Seconds())
 	_, longestDelay := recent(&s.delays, now, delayWindow)
 	sum, longestStall := recent(&s.stalls, now, stutterWindow)
 	stutters := sum-longestStall >= stutterLimit || len(s.delays) >= maxDelays
 	if !stutters && now.Sub(s.counted) > loneDelayMemory {
 		longestDelay = 0
 	}
-	return Steadiness{patience, max(s.longest.At(now), longestDelay), stutters, float32(s.stolen)}
+	return Steadiness{timeout, max(s.longest.At(now), longestDelay), stutters, float32(s.stolen)}
 }
 
 func (s *steadiness) stalled(now time.Time, length time.Duration) {
 	stallSeconds.Observe(length.Seconds())
-	if length < health.MaxPatience {
+	if length < health.MaxTimeout {
 		s.longest.Note(now, length)
 	} else {
 		s.counted = now

@@ -37,11 +37,11 @@ func (m *machine) run(d time.Duration) (last Steadiness) {
 	return last
 }
 
-func TestPatienceFollowsWhatTheMachineHasLatelyShown(t *testing.T) {
+func TestTimeoutFollowsWhatTheMachineHasLatelyShown(t *testing.T) {
 	for name, c := range map[string]struct {
 		busy, stolen float64
 		stall        time.Duration
-		// These are the patience at once, and 10 s later.
+		// These are the timeout at once, and 10 s later.
 		first, later time.Duration
 	}{
 		"ordinary use":        {0.7, 0.02, 25 * ms, health.QuickAfter, health.QuickAfter},
@@ -49,14 +49,14 @@ func TestPatienceFollowsWhatTheMachineHasLatelyShown(t *testing.T) {
 		"a failure":           {0.5, 0, time.Second, health.QuickAfter, health.QuickAfter},
 		"a tenth stolen":      {0.5, 0.1, BeatEvery, 200 * ms, 200 * ms},
 		"half stolen":         {0.2, 0.5, BeatEvery, health.FailAfter, health.FailAfter},
-		"a long stall":        {0.5, 0, 280 * ms, health.MaxPatience, health.MaxPatience},
+		"a long stall":        {0.5, 0, 280 * ms, health.MaxTimeout, health.MaxTimeout},
 		"a moment of no rest": {0.95, 0, BeatEvery, health.FailAfter, health.QuickAfter},
 	} {
 		m := machine{now: time.Unix(1e9, 0), busy: c.busy, stolen: c.stolen}
 		m.run(time.Second)
-		first := m.stand(c.stall).Patience.Round(ms)
+		first := m.stand(c.stall).Timeout.Round(ms)
 		m.busy, m.stolen = 0.5, 0
-		later, last := m.run(10*time.Second).Patience.Round(ms), m.run(40*time.Second).Patience
+		later, last := m.run(10*time.Second).Timeout.Round(ms), m.run(40*time.Second).Timeout
 		if first != c.first || later != c.later || last != health.QuickAfter {
 			t.Errorf("after %s, the patience is %v, then %v and then %v", name, first, later, last)
 		}
@@ -105,7 +105,7 @@ func TestLoopsThatAreHeldUpAgainAndAgainAreAStutter(t *testing.T) {
 			m.run(c.period)
 			for _, stall := range []time.Duration{c.stall, BeatEvery, BeatEvery} { // Three loops report each.
 				m.delay = c.delay
-				if s := m.stand(stall); s.Stutters && s.Longest == c.delay && s.Patience == health.QuickAfter {
+				if s := m.stand(stall); s.Stutters && s.Longest == c.delay && s.Timeout == health.QuickAfter {
 					found = bursts
 				}
 			}

@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-// errorPatience is how long an error waits to be written, as it may be the process's
+// errorTimeout is how long an error waits to be written, as it may be the process's
 // last word. Only the first one waits for a reader that has stopped.
-const errorPatience = 20 * time.Millisecond
+const errorTimeout = 20 * time.Millisecond
 
 // New returns a logger that writes text, or else JSON.
 func New(to *Writer, level slog.Level, asJSON bool) *slog.Logger {
@@ -36,7 +36,7 @@ type flushing struct {
 func (h flushing) Handle(ctx context.Context, r slog.Record) error {
 	err := h.Handler.Handle(ctx, r)
 	if r.Level >= slog.LevelError && h.to.keepsUp() {
-		h.to.Flush(errorPatience)
+		h.to.Flush(errorTimeout)
 	}
 	return err
 }

@@ -23,7 +23,7 @@ func TestAStuckReaderCostsLinesAndNoTime(t *testing.T) {
 		for i := range lines {
 			slog.Error(strings.Repeat("x", 1000), "line", i)
 		}
-		if took := time.Since(began); took > errorPatience {
+		if took := time.Since(began); took > errorTimeout {
 			t.Errorf("logging took %v", took)
 		}
 		time.AfterFunc(time.Second, func() { _ = pipe.Close() })

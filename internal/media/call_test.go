@@ -74,7 +74,7 @@ func (c *call) openRoom() {
 
 func (*call) Share(*forward.Packet)                       {}
 func (*call) Ask(uint32, int, bool)                       {}
-func (*call) Rotating(*forward.Member)                    { panic("a slot ran out of indexes") }
+func (*call) ChangingSSRCs(*forward.Member)               { panic("a slot ran out of indexes") }
 func (*call) Talking([speaker.TalkerSlots]uint32, uint32) {}
 
 func (p *peer) Buffer() []byte { return make([]byte, 0, 1500) }

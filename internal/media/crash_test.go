@@ -45,7 +45,7 @@ func TestTheFirstKeyframeAfterACrashIsLost(t *testing.T) {
 }
 
 // What went to the old owner may have been muted there, or shown long ago.
-func TestAKeyframeFromBeforeACrashIsNotFetched(t *testing.T) {
+func TestAKeyframeFromBeforeACrashIsNotRetransmitted(t *testing.T) {
 	c := newCall(1)
 	v, publisher := c.join(0), c.join(0).publish(false, false)
 	v.watch(0, publisher, 0)
@@ -68,7 +68,7 @@ func TestAKeyframeFromBeforeACrashIsNotFetched(t *testing.T) {
 	}
 }
 
-func TestNothingFromBeforeAnUnmuteIsFetched(t *testing.T) {
+func TestNothingFromBeforeAnUnmuteIsRetransmitted(t *testing.T) {
 	c := newCall(1)
 	v, publisher := c.join(0), c.join(0).publish(false, false)
 	v.watch(0, publisher, 0)

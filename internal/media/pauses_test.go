@@ -192,7 +192,7 @@ func TestAPauseWhoseEndWasNeverLoggedLetsNoReplayIn(t *testing.T) {
 }
 
 // The successor asks our own clients for what follows the logged packet, and that goes on from its timestamp.
-func TestOldSoundThatASuccessorFetchesIsNotTakenForTheEndOfAPause(t *testing.T) {
+func TestOldSoundThatASuccessorHasRetransmittedIsNotTakenForTheEndOfAPause(t *testing.T) {
 	for name, heldUp := range map[string]bool{"lost before a pause": false, "held up, and forwarded unlogged": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newStudio(t)

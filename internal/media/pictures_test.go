@@ -14,24 +14,24 @@ import (
 )
 
 // Each crash here skips about 7,200 ids, so the third would take a silent slot past half of 15 bits.
-func TestASilentSlotRotatesBeforeItsPictureIDSeemsToGoBack(t *testing.T) {
+func TestASilentSlotChangesSSRCBeforeItsPictureIDSeemsToGoBack(t *testing.T) {
 	for _, silent := range []bool{true, false} {
 		c := newCall(1)
 		v, publisher := c.join(0), c.join(0).publish(false, false)
 		v.watch(0, publisher, 0)
 		c.run(2 * time.Second)
 		publisher.scripted = silent
-		crashes, rotated := 0, false
-		for ; crashes < 3 && !rotated; crashes++ {
+		crashes, ssrcsChanged := 0, false
+		for ; crashes < 3 && !ssrcsChanged; crashes++ {
 			c.run(25 * time.Second)
 			c.handOff(true)
 			c.run(25 * time.Second)
 			c.handOff(false)
 			ssrcs, _ := v.member.SSRCs()
-			rotated = ssrcs[index.FirstVideo-index.FirstAudio] != index.InitialSSRC(index.FirstVideo)
+			ssrcsChanged = ssrcs[index.FirstVideo-index.FirstAudio] != index.InitialSSRC(index.FirstVideo)
 		}
-		if rotated != silent || crashes < 3 {
-			t.Errorf("silent: %v; rolled: %v, after %d crashes", silent, rotated, crashes)
+		if ssrcsChanged != silent || crashes < 3 {
+			t.Errorf("silent: %v; rolled: %v, after %d crashes", silent, ssrcsChanged, crashes)
 		}
 	}
 }
@@ -50,7 +50,7 @@ func filmThroughACrash(t *testing.T, frames int, reports bool) (viewer *guest, g
 	}
 	named, _ := viewer.member.SSRCs()
 	s.crash(100 * ms)
-	viewer.member.RotatePast(named)
+	viewer.member.ChangeSSRCsPast(named)
 	s.wait(20 * ms)
 	camera.send(camera.frame(s.ticks(90), uint16(frames), true))
 	s.wait(20 * ms)
@@ -84,7 +84,7 @@ func TestPictureIDsOfAFastSourceMoveForwardAcrossACrashInAnOutage(t *testing.T) 
 	}
 	known, _ := viewer.member.SSRCs()
 	s.crash(100 * ms)
-	viewer.member.RotatePast(known)
+	viewer.member.ChangeSSRCsPast(known)
 	s.wait(500 * ms)
 	camera.send(camera.frame(s.ticks(90), frames, true))
 	s.wait(20 * ms)
@@ -93,14 +93,14 @@ func TestPictureIDsOfAFastSourceMoveForwardAcrossACrashInAnOutage(t *testing.T) 
 	if step := pictureStep(before, after); after.CSRC[0] == before.CSRC[0] || after.SSRC == before.SSRC && step <= 0 {
 		t.Errorf("the id moves by %d, from epoch %d to %d", step, before.CSRC[0], after.CSRC[0])
 	}
-	// One roll is for the outage, and one for the successor, which did not know of that.
+	// One SSRC change is for the outage, and one for the successor, which did not know of that.
 	if streams := len(slices.CompactFunc(slices.Clone(got), func(a, b *rtp.Packet) bool { return a.SSRC == b.SSRC })); len(got) < frames || streams > 3 {
 		t.Errorf("%d frames of %d came, on %d streams", len(got), frames, streams)
 	}
 }
 
 // Firefox reports the padding that follows each jump, but its decoder counts from the last picture.
-func TestAnIdleSlotRotatesBeforeItsNextPictureSeemsOld(t *testing.T) {
+func TestAnIdleSlotChangesSSRCBeforeItsNextPictureSeemsOld(t *testing.T) {
 	c := newCall(1)
 	v, publisher := c.join(0), c.join(0).publish(false, false)
 	v.watch(0, publisher, 0)
@@ -110,8 +110,8 @@ func TestAnIdleSlotRotatesBeforeItsNextPictureSeemsOld(t *testing.T) {
 		c.run(4 * time.Second)
 		c.handOff(false)
 		ssrcs, _ := v.member.SSRCs()
-		if rotated := ssrcs[index.FirstVideo-index.FirstAudio] != index.InitialSSRC(index.FirstVideo); rotated != (crashes == 3) {
-			t.Errorf("rolled: %v, after %d crashes", rotated, crashes)
+		if ssrcsChanged := ssrcs[index.FirstVideo-index.FirstAudio] != index.InitialSSRC(index.FirstVideo); ssrcsChanged != (crashes == 3) {
+			t.Errorf("rolled: %v, after %d crashes", ssrcsChanged, crashes)
 		}
 	}
 }

@@ -164,7 +164,7 @@ func TestMediaIsResumedAcrossCrashesWithNoLossAndNoKeyframe(t *testing.T) {
 	p, viewer := audience(t, resumes)
 	const crashes = 14
 	for crash := range crashes {
-		// Every other time the first requests are lost, so live packets come before fetched ones.
+		// Every other time the first requests are lost, so live packets come before retransmitted ones.
 		p.deafToNacks = crash % 2 * 2
 		p.outlive(time.Duration(crash/2) * 20 * ms)
 		p.checkpoint()
@@ -206,7 +206,7 @@ func TestAnUnfinishedFrameIsSentAgainWholeAndClearOfItsFirstCopy(t *testing.T) {
 	}
 }
 
-func TestAfterALongOutageSoundIsFetchedAndVideoStartsOnAKeyframe(t *testing.T) {
+func TestAfterALongOutageSoundIsRetransmittedAndVideoStartsOnAKeyframe(t *testing.T) {
 	p, viewer := audience(t, resumes)
 	p.outlive(500 * ms)
 	p.run(100 * ms)
@@ -217,7 +217,7 @@ func TestAfterALongOutageSoundIsFetchedAndVideoStartsOnAKeyframe(t *testing.T) {
 }
 
 // As when a successor fails too, and the next one's clients must restart ICE.
-func TestSoundThatWouldBeHeardASecondLateIsNotFetched(t *testing.T) {
+func TestSoundThatWouldBeHeardASecondLateIsNotRetransmitted(t *testing.T) {
 	p, viewer := audience(t, resumes)
 	heard := len(viewer.from(p.voice))
 	p.outlive(700 * ms)
@@ -262,7 +262,7 @@ func TestAViewerThatCannotResumeGetsAKeyframeUnderNewNumbers(t *testing.T) {
 }
 
 // Such a client may give each copy of an audio packet a transport-wide number of its own, under one SRTP index.
-func TestNothingIsFetchedFromAClientThatDoesNotResume(t *testing.T) {
+func TestNothingIsRetransmittedFromAClientThatDoesNotResume(t *testing.T) {
 	s := newStudio(t)
 	p := s.present()
 	s.join(0, resumes).watch(0, p.camera)

@@ -122,7 +122,7 @@ func crashedSimulcast(t *testing.T, source signalpb.Source, packets []int, chang
 	return c, viewer
 }
 
-func TestACameraIsEitherFetchedOrAskedForKeyframes(t *testing.T) {
+func TestACameraIsEitherRetransmittedOrAskedForKeyframes(t *testing.T) {
 	if c, _ := crashedSimulcast(t, signalpb.Source_SOURCE_CAMERA, []int{1, 2, 6}, resumes); c.nacked != [3]bool{true, true, true} || c.keyframeRequests > 0 {
 		t.Errorf("for a viewer who resumes, layers %v were fetched, and %v asked for a keyframe", c.nacked, c.asked)
 	}

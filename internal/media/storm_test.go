@@ -73,7 +73,7 @@ func (s *storm) inject() {
 		s.stall = [2]time.Duration{s.now, s.now + s.upTo(oneOf(s, 300*ms, 3*time.Second))}
 		s.tell("the worker stalls until %v", s.stall[1]-start)
 	case 7:
-		// A second crash could rotate a slot, which these clients cannot follow.
+		// A second crash could change a slot's SSRC, which these clients cannot follow.
 		drain := oneOf(s, false, true) || s.crashed
 		s.crashed = s.crashed || !drain
 		s.handOff(drain)

@@ -98,7 +98,7 @@ func currentSettings() *logpb.Settings {
 
 func (*studio) Share(*forward.Packet)                       {}
 func (*studio) Ask(uint32, int, bool)                       {}
-func (*studio) Rotating(*forward.Member)                    {}
+func (*studio) ChangingSSRCs(*forward.Member)               {}
 func (*studio) Talking([speaker.TalkerSlots]uint32, uint32) {}
 
 // join adds a client whose downlink is known to carry some bits a second, or anything if that is 0.

@@ -66,7 +66,7 @@ func TestAnUnsignalledClientGetsOnlyTheSSRCsOfItsAnswerThroughTwentyCrashes(t *t
 	}
 }
 
-func TestATetheredClientIsSentNothingOnIdleSlotsAfterACrash(t *testing.T) {
+func TestAGatewayDTLSClientIsSentNothingOnIdleSlotsAfterACrash(t *testing.T) {
 	s := newStudio(t)
 	camera, viewer := s.join(0).publish(signalpb.Codec_CODEC_VP8), s.join(0, func(t *signalpb.Transport) {
 		t.GatewayDtls, t.TalkerSlots, t.VideoSlots, t.AudioSlots = true, new(uint32(0)), 4, 4
@@ -100,8 +100,8 @@ func TestAnUnsignalledViewersVideoWaitsOutALongOutageUnderItsSSRC(t *testing.T) 
 	}
 }
 
-// The rotation ends her stay, so that her player starts again.
-func TestAnUnsignalledViewerWhoHasMissedTooManyJumpsRotates(t *testing.T) {
+// The SSRC change ends her session, so that her player starts again.
+func TestAnUnsignalledViewerWhoHasMissedTooManyJumpsChangesSSRC(t *testing.T) {
 	s := newStudio(t)
 	camera, viewer := s.join(0).publish(signalpb.Codec_CODEC_VP8), s.join(0, player)
 	viewer.watch(0, camera)
@@ -310,7 +310,7 @@ func TestAPlayerWhoseReportsHaveTheirHalvesSwappedKeepsItsStream(t *testing.T) {
 	}
 }
 
-func TestANewHistoryOfTheStoreRotatesAPlayerButNotAnEncoder(t *testing.T) {
+func TestANewLineageOfTheStoreChangesAPlayersSSRCButNotAnEncoders(t *testing.T) {
 	s := newStudio(t)
 	camera, viewer := s.join(0, encoder).publish(signalpb.Codec_CODEC_VP8), s.join(0, player)
 	viewer.watch(0, camera)
@@ -327,7 +327,7 @@ func TestANewHistoryOfTheStoreRotatesAPlayerButNotAnEncoder(t *testing.T) {
 }
 
 // The successor must skip whatever the store may have forgotten, and a player can be told of no new SSRC.
-func TestAPlayerKeepsItsSessionThroughANewHistoryOfTheStore(t *testing.T) {
+func TestAPlayerKeepsItsSessionThroughANewLineageOfTheStore(t *testing.T) {
 	knownbug.Expect(t, "the player must make a new offer")
 	s := newStudio(t)
 	camera, viewer := s.join(0, encoder).publish(signalpb.Codec_CODEC_VP8), s.join(0, player)

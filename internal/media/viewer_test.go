@@ -19,8 +19,8 @@ const deadline = 400 * ms
 type viewer struct {
 	// videoFeedbackOnly leaves audio out of its transport-wide feedback, as Firefox does before 152.
 	videoFeedbackOnly bool
-	// rolled are the SSRCs of the last route that it has followed, if any.
-	rolled []uint32
+	// changedSSRCs are the SSRCs of the last route that it has followed, if any.
+	changedSSRCs []uint32
 	// dropsUnnamed has it drop what comes under any other new SSRC, as real clients do. Otherwise that panics.
 	dropsUnnamed bool
 
@@ -140,7 +140,7 @@ func (p *peer) take(s *inbound, sequence uint16, packet *rtp.Packet) {
 
 // slotOf returns nil for an SSRC that no route has named.
 func (p *peer) slotOf(ssrc uint32) *inbound {
-	if i := slices.Index(p.rolled, ssrc&^1); i >= 0 {
+	if i := slices.Index(p.changedSSRCs, ssrc&^1); i >= 0 {
 		return &p.slots[index.FirstAudio+i]
 	}
 	if ssrc >= index.InitialSSRC(len(p.slots)) {
@@ -190,11 +190,11 @@ func (p *peer) report() {
 		s, ssrc := &p.slots[i], index.InitialSSRC(i)
 		p.sendRTCP(feedback.AppendNack(nil, 1, ssrc, s.losses.Due(p.now, 2*p.up.Delay+p.up.Jitter, nil)))
 		// Like a browser, it waits a second for repairs, but 200 ms for a keyframe after a jump.
-		patience := time.Second
+		timeout := time.Second
 		if s.highest > s.next+1000 {
-			patience = 200 * ms
+			timeout = 200 * ms
 		}
-		if s.waiting[s.highest] != nil && p.now-max(s.shown, s.asked) > patience {
+		if s.waiting[s.highest] != nil && p.now-max(s.shown, s.asked) > timeout {
 			s.asked = p.now
 			p.sendRTCP(feedback.AppendPLI(nil, 1, ssrc))
 		}

@@ -20,12 +20,12 @@ const (
 	crowdMemory = time.Minute
 	// targetLoad is the fleet's load with the workers that it needs.
 	targetLoad = 0.6
-	// While others have room, a worker at fullLoad refuses joins once no room has left it for fullPatience.
-	fullPatience = 2 * time.Second
+	// While others have room, a worker at fullLoad refuses joins once no room has left it for fullTimeout.
+	fullTimeout = 2 * time.Second
 	// Workers are told their limits every limitEvery.
 	limitEvery = 100 * time.Millisecond
-	// LimitLife is how long one holds.
-	LimitLife = 5 * limitEvery
+	// LimitLifetime is how long one holds.
+	LimitLifetime = 5 * limitEvery
 )
 
 // JoinLimit tells a worker to refuse joins, or to let them in no faster than a rate.
@@ -67,8 +67,8 @@ func (p *Placer) limitJoins() {
 		r.crowdAt = p.now
 	}
 	for _, w := range p.workers {
-		refuse := r.exhausted || w.full.Lasted(p.now, fullPatience)
-		if w.Alive() && (refuse || 2*unmeasured > spare || p.now.Sub(r.crowdAt) < fullPatience) {
+		refuse := r.exhausted || w.full.Lasted(p.now, fullTimeout)
+		if w.Alive() && (refuse || 2*unmeasured > spare || p.now.Sub(r.crowdAt) < fullTimeout) {
 			// Half of the spare capacity is shared evenly, and half goes where people are joining.
 			part := (1/float64(r.workers) + (w.now.cost-w.measured.cost)/max(unmeasured, 1)) / 2
 			// It must last until the next limit. Joins in other shards show only in heartbeats.

@@ -10,9 +10,9 @@ import (
 
 const (
 	// Each heavy worker sheds at most one room in balanceEvery, once it has
-	// been heavy for balancePatience.
-	balanceEvery    = 50 * time.Millisecond
-	balancePatience = time.Second
+	// been heavy for balanceTimeout.
+	balanceEvery   = 50 * time.Millisecond
+	balanceTimeout = time.Second
 	// A worker is heavy from warmFill if another has under half its fill, as
 	// when workers are added; and from hotFill if another has hotGap less, as
 	// when one of its rooms swells.
@@ -52,7 +52,7 @@ func (p *Placer) balance() {
 		if w.large > 0 && w.largeRooms() > 1 {
 			p.separate(w)
 		}
-		if w.heavy.Lasted(p.now, balancePatience) {
+		if w.heavy.Lasted(p.now, balanceTimeout) {
 			p.shed(w, lightest, desperate)
 		}
 	}

@@ -22,8 +22,8 @@ const (
 	spareFill, aheadShare, refusalShare = targetLoad * 2 / 3, 0.9, 1
 	// spreadFill is how full a shard that has begun to borrow lets its workers get, so that no lender is left without a reserve.
 	spreadFill = 0.5
-	// Rooms come back once the cell's own workers have been enough for returnPatience. By seats, that is under returnSeats.
-	returnPatience, returnSeats = 30 * time.Second, 0.8
+	// Rooms come back once the cell's own workers have been enough for returnTimeout. By seats, that is under returnSeats.
+	returnTimeout, returnSeats = 30 * time.Second, 0.8
 	// relayTime is how long a returned worker is still watched, since it relays for the last rooms that left it.
 	relayTime = 2 * time.Second
 	// lateLender is the silence after which a lender may be failing with the borrower's own workers.
@@ -69,7 +69,7 @@ func (p *Placer) keepLoans() {
 	p.loans.enough.Track(p.now, anyBorrowed && !stuck && p.ownAreEnough())
 	for _, w := range p.workers {
 		hasRooms := len(w.rooms) > 0 || w.bound.seats > 0
-		due := p.loans.enough.Holds() && !hasRooms || p.loans.enough.Lasted(p.now, returnPatience)
+		due := p.loans.enough.Holds() && !hasRooms || p.loans.enough.Lasted(p.now, returnTimeout)
 		if w.borrowed() && due && !w.returning { //mutant:return-loans
 			// It is no loss that the reserve should stand in for.
 			w.returning, w.served, p.reserve.recent = true, false, nil

@@ -160,7 +160,7 @@ func TestAddedWorkersTakeLoad(t *testing.T) {
 	for range 12 {
 		added = append(added, f.add())
 	}
-	f.expectWithin(f.until(func() bool { return f.people()[added[11]] >= 400 }), balancePatience, 6*time.Second)
+	f.expectWithin(f.until(func() bool { return f.people()[added[11]] >= 400 }), balanceTimeout, 6*time.Second)
 	f.run(10 * time.Second)
 	f.expectEven(18, 2.1)
 	f.moves = nil

@@ -18,12 +18,12 @@ const testCapacity = 3000
 
 // These tests hold package health to its figures.
 const (
-	urgentProbeEvery = 5 * time.Millisecond
-	rescuePatience   = 150 * time.Millisecond
-	reachReportLife  = 400 * time.Millisecond
-	dialGrace        = 700 * time.Millisecond
-	partitionAfter   = 3 * time.Second
-	probeGrace       = 3500 * time.Millisecond
+	urgentProbeEvery    = 5 * time.Millisecond
+	rescueTimeout       = 150 * time.Millisecond
+	reachReportLifetime = 400 * time.Millisecond
+	dialGrace           = 700 * time.Millisecond
+	partitionAfter      = 3 * time.Second
+	probeGrace          = 3500 * time.Millisecond
 
 	observersEach, witnessesEach, fewestWitnessed = 3, 5, 12
 )
@@ -94,7 +94,7 @@ type member struct {
 	shortOfMemory, suffering bool
 	drainedIn                []uint32
 	stolen                   float32
-	patienceMs, stallMs      uint32
+	timeoutMs, stallMs       uint32
 	heavyCapacity            uint32
 	// lost is how many people of each room cannot reach the worker.
 	lost func(room string) int
@@ -327,7 +327,7 @@ func (f *fleet) report() {
 	people, large := f.whole()
 	for i, m := range f.members {
 		heartbeat := &clusterpb.Heartbeat{
-			Stopping: m.stopping, Unreached: m.unreached, Impaired: m.impaired, Stutters: m.stutters, Stolen: m.stolen, PatienceMs: m.patienceMs, StallMs: m.stallMs, Capacity: testCapacity,
+			Stopping: m.stopping, Unreached: m.unreached, Impaired: m.impaired, Stutters: m.stutters, Stolen: m.stolen, TimeoutMs: m.timeoutMs, StallMs: m.stallMs, Capacity: testCapacity,
 			ShortOfMemory: m.shortOfMemory, Suffering: m.suffering,
 			NeverLinked: m.neverLinked, DrainedIn: m.drainedIn, HeavyCapacity: m.heavyCapacity,
 			Observers: uint32(m.observers), Participants: uint32(people[i]), LargeRooms: uint32(large[i]), Load: m.load,

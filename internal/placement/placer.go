@@ -73,7 +73,7 @@ type Plan struct {
 	// Listed and Unlisted are the changes to the workers that gateways should dial.
 	Listed   []*logpb.Worker
 	Unlisted []uint64
-	// JoinLimits hold for LimitLife.
+	// JoinLimits hold for LimitLifetime.
 	JoinLimits []JoinLimit
 	// Rest is how long the next Step can wait, if no news comes.
 	Rest time.Duration

@@ -163,22 +163,22 @@ func TestAHeldRoomIsAnnouncedOnceWithItsWait(t *testing.T) {
 }
 
 func TestAWorkerThatKeepsCrashingIsNotFedHealthyCalls(t *testing.T) {
-	for _, life := range []time.Duration{3 * time.Second, 20 * time.Second} {
+	for _, uptime := range []time.Duration{3 * time.Second, 20 * time.Second} {
 		f := newFleet(t, 2)
 		f.populate(16, 150)
 		bad := f.add(named("bad"))
-		f.run(life)
+		f.run(uptime)
 		bad = f.restart(bad, time.Second)
 		f.moves = nil
 		for range 30 {
-			f.run(life)
+			f.run(uptime)
 			f.create(fmt.Sprint("new-", len(f.owners)), 2, 0)
 			bad = f.restart(bad, time.Second)
 		}
 		if len(f.moves) > 0 || len(f.alerts) > 0 {
-			t.Fatalf("with a life of %v: %d moves, and %v quarantined", life, len(f.moves), f.alerts)
+			t.Fatalf("with a life of %v: %d moves, and %v quarantined", uptime, len(f.moves), f.alerts)
 		}
-		f.expectWithin(f.until(func() bool { return f.roomsOn(bad) > 0 }), life, health.MostAvoidance+3*time.Second)
+		f.expectWithin(f.until(func() bool { return f.roomsOn(bad) > 0 }), uptime, health.MostAvoidance+3*time.Second)
 	}
 }
 

@@ -210,15 +210,15 @@ func TestTheWaitFollowsWhatAWorkerHasLatelyShown(t *testing.T) {
 	f := newWatchedFleet(t, 5, 1)
 	jittery := f.members[0]
 	for _, ms := range []uint32{100, 200, 450} {
-		jittery.patienceMs = ms
+		jittery.timeoutMs = ms
 		f.run(health.WatchedHeartbeatEvery)
 		f.stall(jittery, milliseconds(ms)-2*TickEvery)
 	}
 	f.expectCalm()
-	jittery.patienceMs = 60_000
+	jittery.timeoutMs = 60_000
 	f.until(func() bool { return jittery.lastBeat.Equal(f.time) }) // One that stops just before a heartbeat is due has been silent for longer.
 	f.stop(jittery)
-	f.expectWithin(f.emptied(jittery), health.MaxPatience, health.MaxPatience+TickEvery)
+	f.expectWithin(f.emptied(jittery), health.MaxTimeout, health.MaxTimeout+TickEvery)
 	if f.verdicts[0].Slow == "" {
 		t.Error("the verdict does not say why it was slow")
 	}
@@ -266,7 +266,7 @@ func TestANodeThatIsSentFewHeartbeatsVotesSoonAfterAnotherDoubts(t *testing.T) {
 
 func TestStallsOnSeveralHostsLengthenEverybodysWait(t *testing.T) {
 	f := newWatchedFleet(t, 10, 1)
-	f.members[0].patienceMs, f.members[1].patienceMs = 200, 120
+	f.members[0].timeoutMs, f.members[1].timeoutMs = 200, 120
 	f.run(health.WatchedHeartbeatEvery)
 	f.stop(f.members[2])
 	f.expectWithin(f.emptied(f.members[2]), 120*time.Millisecond, 120*time.Millisecond+TickEvery)

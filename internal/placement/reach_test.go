@@ -59,7 +59,7 @@ func TestRoomsDoNotGoFromOneUnreachableWorkerToAnother(t *testing.T) {
 		m.lost = inEveryRoom(7)
 		f.run(40 * time.Millisecond)
 	}
-	f.expectWithin(f.emptied(f.members[:4]...), 0, rescuePatience)
+	f.expectWithin(f.emptied(f.members[:4]...), 0, rescueTimeout)
 	f.create("new", 1, 0)
 	for name, owner := range f.owners {
 		if owner.lost != nil {
@@ -86,7 +86,7 @@ func TestARoomThatCannotReachItsWorkerMovesAloneAndEverMoreRarely(t *testing.T) 
 		return 0
 	}
 	f.owners["room-7"].lost = office
-	f.run(rescuePatience + TickEvery)
+	f.run(rescueTimeout + TickEvery)
 	if len(f.moves) != 1 || f.moves[0].Room != "room-7" {
 		t.Fatalf("moves: %+v", f.moves)
 	}
@@ -106,7 +106,7 @@ func TestPeopleWhoHaveVanishedDoNotKeepARoomOnAWorkerThatTheOthersHaveLost(t *te
 		f.populate(50, 10)
 		f.run(2 * ReportEvery)
 		f.owners["room-7"].lost = func(room string) int { return map[string]int{"room-7": 4}[room] }
-		f.run(rescuePatience + TickEvery)
+		f.run(rescueTimeout + TickEvery)
 		if len(f.moves) != moves {
 			t.Errorf("4 people of 10 have lost the worker, and %d are absent: %d moves", absent, len(f.moves))
 		}
@@ -176,7 +176,7 @@ func TestNoDrainGoesToAWorkerThatGatewaysCannotReach(t *testing.T) {
 			m.unlinked = false
 		}
 		f.elect()
-		f.run(map[bool]time.Duration{true: 5 * time.Second, false: reachReportLife / 2}[saysSo])
+		f.run(map[bool]time.Duration{true: 5 * time.Second, false: reachReportLifetime / 2}[saysSo])
 		f.expectCalm()
 	}
 }

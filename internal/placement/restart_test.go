@@ -117,13 +117,13 @@ func TestACrashDuringAHeldRushKeepsTheReserve(t *testing.T) {
 func TestAWorkerThatCrashesEveryFewMinutesGetsNoRoomsAfterItsSecondCrash(t *testing.T) {
 	f := youngFleet(t, 300)
 	faulty := f.members[0]
-	for life := range 4 {
+	for uptime := range 4 {
 		for i := range 4 {
 			f.run(30 * time.Second)
-			f.create(fmt.Sprint(life, "-", i), 2, 0)
+			f.create(fmt.Sprint(uptime, "-", i), 2, 0)
 		}
-		if rooms := f.roomsOn(faulty); (rooms > 0) != (life < 2) {
-			t.Errorf("after %d crashes it got %d rooms", life, rooms)
+		if rooms := f.roomsOn(faulty); (rooms > 0) != (uptime < 2) {
+			t.Errorf("after %d crashes it got %d rooms", uptime, rooms)
 		}
 		faulty = f.restart(faulty, time.Second)
 	}

@@ -52,7 +52,7 @@ func (f *fleet) arrive(people, perSecond int, roomOf func(int) string) (in int, 
 			if limits[0].Refuse {
 				break
 			}
-			limitedUntil, rate = f.time.Add(LimitLife), 0
+			limitedUntil, rate = f.time.Add(LimitLifetime), 0
 			for _, limit := range limits {
 				rate += limit.PerSecond
 			}

@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	callPatience = 5 * time.Second
-	// tokenLife is shorter than a log outlasts a recording, so that a late join cannot make the room anew.
-	tokenLife = 5 * time.Minute
+	callTimeout = 5 * time.Second
+	// tokenLifetime is shorter than a log outlasts a recording, so that a late join cannot make the room anew.
+	tokenLifetime = 5 * time.Minute
 )
 
 // gateways calls the admin API, at each gateway in turn.
@@ -46,7 +46,7 @@ func (g *gateways) sign(claims token.Claims) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	claims.Expires = time.Now().Add(tokenLife)
+	claims.Expires = time.Now().Add(tokenLifetime)
 	return token.Sign(key, claims)
 }
 
@@ -63,7 +63,7 @@ func call[Answer proto.Message](ctx context.Context, g *gateways, method, path s
 		answer Answer
 		err    error
 	}
-	ctx, cancel := context.WithTimeout(ctx, callPatience)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	outcomes := make(chan outcome, len(g.Gateways))
 	for untried, open := g.inTurn(), 0; len(untried)+open > 0; {

@@ -19,8 +19,8 @@ import (
 const (
 	// After a failure, at least shortestTry lies between one part's start and the next's.
 	shortestTry = 3 * time.Second
-	// No try to finish begins after finishPatience. The recording is then given up, in case another recorder can do better.
-	finishPatience = time.Minute
+	// No try to finish begins after finishTimeout. The recording is then given up, in case another recorder can do better.
+	finishTimeout = time.Minute
 	// largestResult is how much JSON of files and holes goes into the room's log, and so into one webhook.
 	largestResult = 40 << 10
 )
@@ -145,7 +145,7 @@ func (j *job) insistOnFiles(ctx context.Context, stopped *adminpb.Recording) *ad
 		if ctx.Err() == nil {
 			tell(err)
 		}
-		if time.Since(began) > finishPatience || !sleep(ctx, time.Duration(tries+1)*time.Second) {
+		if time.Since(began) > finishTimeout || !sleep(ctx, time.Duration(tries+1)*time.Second) {
 			return nil
 		}
 	}

@@ -38,9 +38,9 @@ func newStepped(t *testing.T) *stepped {
 	}
 	s.announce(1)
 	s.caller.send(media(1, 0))
-	udp.Await(patience, s.loops[0].clients.Load())
+	udp.Await(timeout, s.loops[0].clients.Load())
 	s.loops[0].pass()
-	_ = s.worker.SetReadDeadline(time.Now().Add(patience))
+	_ = s.worker.SetReadDeadline(time.Now().Add(timeout))
 	if _, err := s.worker.Read(make([]byte, udp.MaxDatagram)); err != nil {
 		t.Fatal(err)
 	}
@@ -61,7 +61,7 @@ func (s *stepped) take(flow *clusterpb.Flow) {
 func (s *stepped) send(epoch byte, number int) {
 	header := tunnel.Header{Flow: uint64(epoch), Client: s.client}
 	_, _ = s.worker.WriteToUDPAddrPort(append(header.Append(nil), media(epoch, number)...), s.Listen)
-	udp.Await(patience, s.loops[0].workers)
+	udp.Await(timeout, s.loops[0].workers)
 }
 
 // expect runs a pass, and checks all that the client has had.

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	patience = 20 * time.Second
+	timeout  = 20 * time.Second
 	password = "the transport's password"
 )
 
@@ -77,7 +77,7 @@ func (p *pool) start(t testing.TB, i int) (stop func()) {
 
 func eventually(t testing.TB, what string, holds func() bool) {
 	t.Helper()
-	for until := time.Now().Add(patience); !holds(); time.Sleep(5 * time.Millisecond) {
+	for until := time.Now().Add(timeout); !holds(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(until) {
 			t.Fatalf("gave up waiting until %s", what)
 		}

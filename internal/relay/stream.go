@@ -32,8 +32,8 @@ type stream struct {
 	ctx  context.Context
 	end  context.CancelFunc
 
-	// patience is how long a check waits for its flow to be announced.
-	patience time.Duration
+	// timeout is how long a check waits for its flow to be announced.
+	timeout  time.Duration
 	admitted bool
 
 	mu sync.Mutex
@@ -64,7 +64,7 @@ func (s *stream) receive(packet []byte) {
 
 func (s *stream) admit(packet []byte) bool {
 	r := s.loop.relay
-	for until := r.now() + s.patience; stun.IsMessage(packet) && s.ctx.Err() == nil; time.Sleep(checkRetry) {
+	for until := r.now() + s.timeout; stun.IsMessage(packet) && s.ctx.Err() == nil; time.Sleep(checkRetry) {
 		r.mu.RLock()
 		check, authentic := r.table.Verify(packet, new(ice.Message))
 		r.mu.RUnlock()

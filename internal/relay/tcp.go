@@ -24,7 +24,7 @@ func (r *relay) serveTCP(ctx context.Context, d *door) {
 			return
 		}
 		s := r.openStream(ctx, conn.RemoteAddr().(*net.TCPAddr).AddrPort())
-		s.patience = 2 * tunnel.Interval // A client does not repeat a check over TCP.
+		s.timeout = 2 * tunnel.Interval // A client does not repeat a check over TCP.
 		context.AfterFunc(s.ctx, func() { _ = conn.Close() })
 		served.Go(func() {
 			defer s.Close()

@@ -64,20 +64,20 @@ func (d decision) barAbsent(identity string) {
 	}
 }
 
-// formerSubject returns the identity that a moderator's removal or change of grants means, if it names a stay that has ended, or else "".
-func (d decision) formerSubject(change *signalpb.Change) string {
+// departedSubject returns the identity that a moderator's removal or change of grants means, if it names a session that has ended, or else "".
+func (d decision) departedSubject(change *signalpb.Change) string {
 	id := cmp.Or(change.GetLeave().GetParticipant(), change.GetGrants().GetParticipant())
 	if id == 0 || d.members[id] != nil || !d.grants.GetModerate() {
 		return ""
 	}
-	if identity := d.FormerIdentity(id); identity != d.actor.GetParticipant().GetIdentity() {
+	if identity := d.DepartedIdentity(id); identity != d.actor.GetParticipant().GetIdentity() {
 		return identity
 	}
 	return ""
 }
 
-// aboutFormer decides a change about somebody who has left, and may be back under another id.
-func (d decision) aboutFormer(identity string, change *signalpb.Change) *signalpb.Error {
+// aboutDeparted decides a change about somebody who has left, and may be back under another id.
+func (d decision) aboutDeparted(identity string, change *signalpb.Change) *signalpb.Error {
 	if grants := change.GetGrants(); grants != nil && grants.Hidden != nil && !d.reaches(d.byIdentity[identity]) {
 		return refuse(signalpb.Error_CODE_NOT_FOUND, "there is no participant %d", grants.Participant)
 	}

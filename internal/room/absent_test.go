@@ -80,7 +80,7 @@ func TestASecondRemovalBarsTheTokensSinceTheFirst(t *testing.T) {
 	s.joinsWith("eve", speaks, second, forbidden)
 }
 
-func TestARemovalEndsBothAHiddenStayAndAWait(t *testing.T) {
+func TestARemovalEndsBothAHiddenSessionAndAWait(t *testing.T) {
 	for _, call := range [][2]string{{"eve", `leave {}`}, {"", `admit {identity: "eve" deny: true}`}} {
 		s := newStage(t)
 		s.joins("eve", watches, accepted)

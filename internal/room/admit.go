@@ -53,7 +53,7 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 	if s.Spent(secret) {
 		return nil, refuse(signalpb.Error_CODE_REJOIN, "the participant that joined with this secret has left")
 	}
-	if s.PassOfStay(admission) != nil {
+	if s.TransferTokenOfSession(admission) != nil {
 		return nil, refuse(signalpb.Error_CODE_GONE, "the participant has been moved")
 	}
 	e, refusal := s.entrantOf(admission, now)
@@ -65,7 +65,7 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 	if refusal != nil {
 		return nil, refusal
 	}
-	if wait, refusal := s.Screen(secret, admission, grants, s.opensDoor(admission.Pass, now) && !e.record.Removed); refusal != nil {
+	if wait, refusal := s.Screen(secret, admission, grants, s.opensDoor(admission.TransferToken, now) && !e.record.Removed); refusal != nil {
 		return nil, refusal
 	} else if wait {
 		return s.EnterWaitingRoom(secret, admission, grants)
@@ -79,12 +79,12 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 	credentials := &logpb.Credentials{
 		SecretHash: joining.HashSecret(secret), Grants: grants, Override: e.override, Transport: admission.Transport,
 		IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, AskedUs: admission.AskedUs, //mutant:join-time
-		Continues: joining.Continued(admission.Previous), ContinuesLife: admission.Previous.GetLife(), DatesJoins: admission.TakesMissed,
+		Continues: joining.Continued(admission.Previous), ContinuesMeetingId: admission.Previous.GetLife(), DatesJoins: admission.TakesMissed,
 		Admitted:   grants.GetHidden() && s.Admitted(identity),
-		SignedKeys: e.signedKeys, EditableAttributes: admission.EditableAttributes, DelayUs: admission.DelayUs, Pass: e.pass,
+		SignedKeys: e.signedKeys, EditableAttributes: admission.EditableAttributes, DelayUs: admission.DelayUs, TransferToken: e.transferToken,
 	}
 	who.Id, who.Grants = s.lastID+1, cmp.Or(grants, &signalpb.Grants{})
-	who.Attributes = e.attributes(credentials, admission.Pass)
+	who.Attributes = e.attributes(credentials, admission.TransferToken)
 	if err := CheckAttributes(who.Attributes); err != nil {
 		return nil, refuse(signalpb.Error_CODE_LIMIT, "with those that the admin API set, %v", err)
 	}
@@ -102,9 +102,9 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 
 func (s *State) entrantOf(admission *clusterpb.Admission, now time.Duration) (entrant, *signalpb.Error) {
 	identity := admission.Participant.Identity
-	if admission.Pass == nil {
+	if admission.TransferToken == nil {
 		return byToken(admission, s.LastSession(identity)), nil
 	}
-	e, refusal := byPass(admission, s.LastSession(identity))
-	return e, cmp.Or(refusal, s.CheckRemoval(identity, now), s.CheckPass(admission))
+	e, refusal := byTransferToken(admission, s.LastSession(identity))
+	return e, cmp.Or(refusal, s.CheckRemoval(identity, now), s.CheckTransferToken(admission))
 }

@@ -36,7 +36,7 @@ func (s *State) People() int {
 	return people
 }
 
-// servesJob reports whether a stay is a bot's, or its second connection.
+// servesJob reports whether a session is a bot's, or its second connection.
 func (s *State) servesJob(m *logpb.Member) bool {
 	return agents.IsBot(m) || agents.IsBot(s.members[m.Credentials.GetTransport().GetReceivesFor()])
 }

@@ -21,7 +21,7 @@ import (
 func (s *State) Claim(claim *logpb.Claim) {
 	s.position++
 	s.enterEpoch(claim)
-	s.enterHistory(claim)
+	s.enterLineage(claim)
 	s.predecessors, s.tenures = s.predecessors.after(claim), s.tenures.after(claim)
 	for _, m := range s.members {
 		s.countHandoff(m, claim)
@@ -225,7 +225,7 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 	}
 }
 
-func (s *State) applyJoin(who *signalpb.Participant, entry *logpb.Entry, inherit func(*logpb.Member, *logpb.Former)) {
+func (s *State) applyJoin(who *signalpb.Participant, entry *logpb.Entry, inherit func(*logpb.Member, *logpb.DepartedParticipant)) {
 	s.lastID = who.Id
 	credentials := entry.GetCredentials()
 	departed := s.ApplyJoin(who.Identity, credentials, entry.TimeUs)
@@ -265,7 +265,7 @@ func (s *State) applyLeave(left *signalpb.Leave, nowUs int64) {
 	case left.Reason == signalpb.Leave_REASON_REMOVED:
 	case left.Reason == signalpb.Leave_REASON_TIMED_OUT:
 		session.TimedOut, session.Silenced = joining.HashStart(secretHash), silencedSources(m)
-	case m.FeedLost || Tethered(m): // A standard client publishes its tracks afresh at each join.
+	case m.FeedLost || HasGatewayDTLS(m): // A standard client publishes its tracks afresh at each join.
 		session.Silenced = silencedSources(m)
 	case m.RepublishedUs == 0: // Its client may be about to try again.
 		session.Silenced = m.SilencedBefore
@@ -273,7 +273,7 @@ func (s *State) applyLeave(left *signalpb.Leave, nowUs int64) {
 	s.ApplyDeparture(m, session)
 	switch {
 	case left.Reason == signalpb.Leave_REASON_MOVED:
-		s.ApplyPass(secretHash, s.passOf(m, left.To, nowUs), nowUs)
+		s.ApplyTransferToken(secretHash, s.transferTokenOf(m, left.To, nowUs), nowUs)
 	case left.Reason == signalpb.Leave_REASON_REMOVED && nowUs != 0:
 		s.ApplyRemoval(session.Identity, m.Credentials, nowUs)
 	}

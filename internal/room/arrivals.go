@@ -13,50 +13,50 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// A pass has a copy of what holds for somebody who is moved. That replaces the other room's record of her, once.
-// From then on the record holds, however often she shows the pass. So no date orders two rooms' decisions.
+// A transfer token has a copy of what holds for somebody who is moved. That replaces the other room's record of her, once.
+// From then on the record holds, however often she shows the transfer token. So no date orders two rooms' decisions.
 
 // entrant is whom a join lets in.
 type entrant struct {
-	// who has no id or grants yet, and no ruling has changed its attributes.
+	// who has no id or grants yet, and no attribute override has changed its attributes.
 	who        *signalpb.Participant
 	signedKeys []string
 	grants     *signalpb.Grants
 	override   *logpb.Override
 	// record has the decisions that hold for her, or is nil. If brought is set, it replaces the room's own.
-	record  *logpb.Former
+	record  *logpb.DepartedParticipant
 	brought bool
-	// pass is the one that began this session or those that it continues, or 0.
-	pass uint64
-	// rejoinedAs is whom a token has described since then, or nil. The pass must not bring back what that replaced.
+	// transferToken is the one that began this session or those that it continues, or 0.
+	transferToken uint64
+	// rejoinedAs is whom a token has described since then, or nil. The transfer token must not bring back what that replaced.
 	rejoinedAs *signalpb.Participant
 }
 
 // byToken takes the identity's last session here, which may be nil.
-func byToken(admission *clusterpb.Admission, last *logpb.Former) entrant {
+func byToken(admission *clusterpb.Admission, last *logpb.DepartedParticipant) entrant {
 	who := proto.CloneOf(admission.Participant)
 	e := entrant{who: who, signedKeys: slices.Sorted(maps.Keys(who.Attributes)), record: last}
 	e.grants, e.override = carriedGrants(last, admission)
-	if admission.Previous != nil && last.GetPass() != 0 {
-		e.pass, e.rejoinedAs = last.Pass, &signalpb.Participant{Name: who.Name, Attributes: who.Attributes}
+	if admission.Previous != nil && last.GetTransferToken() != 0 {
+		e.transferToken, e.rejoinedAs = last.TransferToken, &signalpb.Participant{Name: who.Name, Attributes: who.Attributes}
 	}
 	return e
 }
 
-// byPass is byToken for somebody who has been moved.
-func byPass(admission *clusterpb.Admission, last *logpb.Former) (entrant, *signalpb.Error) {
-	pass := admission.Pass
-	e := entrant{who: proto.CloneOf(admission.Participant), signedKeys: pass.SignedKeys, record: last, pass: joining.PassID(pass)}
+// byTransferToken is byToken for somebody who has been moved.
+func byTransferToken(admission *clusterpb.Admission, last *logpb.DepartedParticipant) (entrant, *signalpb.Error) {
+	transferToken := admission.TransferToken
+	e := entrant{who: proto.CloneOf(admission.Participant), signedKeys: transferToken.SignedKeys, record: last, transferToken: joining.TransferTokenID(transferToken)}
 	rejoins := admission.Previous != nil && last != nil
-	if rejoins || joining.BelongsTo(pass, last) {
-		// A pass of any age serves for this. So the session must have begun with it, or by a rejoin whose grants are known.
+	if rejoins || joining.BelongsTo(transferToken, last) {
+		// A transfer token of any age serves for this. So the session must have begun with it, or by a rejoin whose grants are known.
 		sameToken := last.IssuedUs == admission.IssuedUs && last.ExpiresUs == admission.ExpiresUs
-		if knownRejoin := last.Pass == e.pass && joining.SignedGrants(last) != nil; !sameToken && !knownRejoin {
+		if knownRejoin := last.TransferToken == e.transferToken && joining.SignedGrants(last) != nil; !sameToken && !knownRejoin {
 			return e, joining.JoinedElsewhere()
 		}
 	} else {
-		e.record = cmp.Or(proto.CloneOf(pass.Decided), &logpb.Former{})
-		e.record.Override, e.record.Rulings = arrivalOverride(admission, last.GetOverride()), arrivalRulings(pass, last.GetRulings())
+		e.record = cmp.Or(proto.CloneOf(transferToken.Decided), &logpb.DepartedParticipant{})
+		e.record.Override, e.record.AttributeOverrides = arrivalOverride(admission, last.GetOverride()), arrivalAttributeOverrides(transferToken, last.GetAttributeOverrides())
 	}
 	e.grants, e.override = continuedGrants(e.record, admission)
 	e.rejoinedAs = e.record.RejoinedAs
@@ -65,18 +65,18 @@ func byPass(admission *clusterpb.Admission, last *logpb.Former) (entrant, *signa
 	}
 	if !rejoins {
 		e.brought, e.record = true, proto.CloneOf(e.record)
-		e.record.Silenced = pass.Decided.GetSilenced()
+		e.record.Silenced = transferToken.Decided.GetSilenced()
 	}
 	return e, nil
 }
 
 // attributes returns those that she joins with. Pass is nil for a token.
-func (e entrant) attributes(token *logpb.Credentials, pass *logpb.Pass) map[string]string {
-	_, imposed := carriedRulings(e.record, token, e.who.Attributes)
-	if pass != nil && e.rejoinedAs == nil {
-		// The pass's attributes allow for its own rulings. She may have set a key again that one had deleted.
+func (e entrant) attributes(token *logpb.Credentials, transferToken *logpb.TransferToken) map[string]string {
+	_, imposed := carriedAttributeOverrides(e.record, token, e.who.Attributes)
+	if transferToken != nil && e.rejoinedAs == nil {
+		// The transfer token's attributes allow for its own attribute overrides. She may have set a key again that one had deleted.
 		maps.DeleteFunc(imposed, func(key, _ string) bool {
-			held, copied := e.record.Rulings[key], pass.Decided.GetRulings()[key]
+			held, copied := e.record.AttributeOverrides[key], transferToken.Decided.GetAttributeOverrides()[key]
 			return held.GetValue() == copied.GetValue() && held.GetCutoffUs() == copied.GetCutoffUs()
 		})
 	}
@@ -84,26 +84,26 @@ func (e entrant) attributes(token *logpb.Credentials, pass *logpb.Pass) map[stri
 	return merged(e.who.Attributes, imposed)
 }
 
-// arrivalRulings returns those of a pass, and the room's own on any other keys. Or a reload in another room would shed them.
-func arrivalRulings(pass *logpb.Pass, here map[string]*logpb.Ruling) map[string]*logpb.Ruling {
-	rulings := map[string]*logpb.Ruling{}
-	for key, ruling := range here {
-		if !ruling.Brought { //mutant:own-rulings
-			setHerself := pass.Participant.GetAttributes()[key] != "" && !slices.Contains(pass.SignedKeys, key)
-			rulings[key] = proto.CloneOf(ruling)
-			rulings[key].Reclaimed = ruling.Value == "" && (ruling.Reclaimed || setHerself)
+// arrivalAttributeOverrides returns those of a transfer token, and the room's own on any other keys. Or a reload in another room would shed them.
+func arrivalAttributeOverrides(transferToken *logpb.TransferToken, here map[string]*logpb.AttributeOverride) map[string]*logpb.AttributeOverride {
+	attributeOverrides := map[string]*logpb.AttributeOverride{}
+	for key, attributeOverride := range here {
+		if !attributeOverride.Brought { //mutant:own-rulings
+			setHerself := transferToken.Participant.GetAttributes()[key] != "" && !slices.Contains(transferToken.SignedKeys, key)
+			attributeOverrides[key] = proto.CloneOf(attributeOverride)
+			attributeOverrides[key].Reclaimed = attributeOverride.Value == "" && (attributeOverride.Reclaimed || setHerself)
 		}
 	}
-	for key, ruling := range pass.Decided.GetRulings() {
-		copied := proto.CloneOf(ruling)
-		copied.Brought, rulings[key] = rulings[key] == nil, copied
+	for key, attributeOverride := range transferToken.Decided.GetAttributeOverrides() {
+		copied := proto.CloneOf(attributeOverride)
+		copied.Brought, attributeOverrides[key] = attributeOverrides[key] == nil, copied
 	}
-	return rulings
+	return attributeOverrides
 }
 
-// arrivalOverride returns the override in a pass, with the changes on top that the room itself insists on. Its own, and the result, may be nil.
+// arrivalOverride returns the override in a transfer token, with the changes on top that the room itself insists on. Its own, and the result, may be nil.
 func arrivalOverride(admission *clusterpb.Admission, own *logpb.Override) *logpb.Override {
-	copied := admission.Pass.Decided.GetOverride()
+	copied := admission.TransferToken.Decided.GetOverride()
 	keepsGifts := superseded(own, admission) == nil
 	standing := part(own.GetChange(), func(grant string, gives bool) bool {
 		if gives {
@@ -126,9 +126,9 @@ func arrivalOverride(admission *clusterpb.Admission, own *logpb.Override) *logpb
 	return override
 }
 
-// continuedGrants is carriedGrants for a join by a pass. Her session goes on with the grants that it had,
+// continuedGrants is carriedGrants for a join by a transfer token. Her session goes on with the grants that it had,
 // and a newer token for another room can only take some away. As ever, it must be newer than a change, and differ, to end that.
-func continuedGrants(session *logpb.Former, admission *clusterpb.Admission) (*signalpb.Grants, *logpb.Override) {
+func continuedGrants(session *logpb.DepartedParticipant, admission *clusterpb.Admission) (*signalpb.Grants, *logpb.Override) {
 	signed, override := cmp.Or(joining.SignedGrants(session), admission.Grants), proto.CloneOf(session.Override)
 	change := cmp.Or(override.GetChange(), &signalpb.GrantsChange{})
 	if limit := admission.Limit; limit.GetGrants() != nil {

@@ -48,7 +48,7 @@ func (m *commandMemory) remember(position uint64, meeting epochs.MeetingID, logV
 	}
 	command := &logpb.Command{Id: entry.Command, Outcome: outcome, Digest: entry.Digest}
 	if entry.Event == nil || outcome.GetPolicy() != nil || outcome.GetMetadata() != nil { // It may have asked for a meeting.
-		command.Life = uint64(meeting)
+		command.MeetingId = uint64(meeting)
 	}
 	repeats := appRepeats
 	if entry.Digest == 0 {
@@ -160,7 +160,7 @@ func (s *State) Answer(command *clusterpb.Command, now time.Duration) *signalpb.
 
 // MeetingOf returns the id of the meeting that a command has made or found, or 0.
 func (s *State) MeetingOf(command *clusterpb.Command, now time.Duration) epochs.MeetingID {
-	return epochs.MeetingID(s.commands.find(command, now).GetLife())
+	return epochs.MeetingID(s.commands.find(command, now).GetMeetingId())
 }
 
 func withContents(outcome *signalpb.Event, command *clusterpb.Command) *signalpb.Event {

@@ -14,35 +14,35 @@ import (
 const (
 	// rememberedBreaks is more than can happen while somebody may still resume.
 	rememberedBreaks = 8
-	// lostIDs is far more ids than a meeting gives out in any history that a store could lose. A break
+	// lostIDs is far more ids than a meeting gives out in any lineage that a store could lose. A break
 	// or a new era skips them, so that an id which somebody has kept means nobody else.
 	lostIDs = 1_000_000
 )
 
 // custody is what shows that a log has lost nothing.
 //
-// When a store's nodes compare logs they begin a new history, and most of their disks may have
+// When a store's nodes compare logs they begin a new lineage, and most of their disks may have
 // been old. An owner that ran through that vouches for its log by adding an entry, which commits
 // only directly after all its others. If it died first, the next claim is a break: the log may lack
 // index ceilings that were used, so none of its keys is used again.
 type custody struct {
-	// history is the one in which the log is known to be whole, or 0.
-	history uint64
+	// lineage is the one in which the log is known to be whole, or 0.
+	lineage uint64
 	// unvouched means that a drain came before the old owner's word. No later owner can give that.
 	unvouched bool
 	breaks    []*logpb.Break
 }
 
 func restoreCustody(from *logpb.State) custody {
-	return custody{history: from.History, unvouched: from.Unvouched, breaks: from.Breaks}
+	return custody{lineage: from.Lineage, unvouched: from.Unvouched, breaks: from.Breaks}
 }
 
-// Vouch returns the entry with which a running owner takes its log into a history, or nil if none is needed.
-func (s *State) Vouch(history uint64) *logpb.Entry {
-	if history == 0 || history == s.custody.history {
+// Vouch returns the entry with which a running owner takes its log into a lineage, or nil if none is needed.
+func (s *State) Vouch(lineage uint64) *logpb.Entry {
+	if lineage == 0 || lineage == s.custody.lineage {
 		return nil
 	}
-	return &logpb.Entry{Detail: &logpb.Entry_Vouched{Vouched: history}}
+	return &logpb.Entry{Detail: &logpb.Entry_Vouched{Vouched: lineage}}
 }
 
 // breakLog takes the claim that found the log in doubt.
@@ -55,7 +55,7 @@ func (s *State) breakLog(epoch epochs.Epoch, position uint64) {
 // noteBreak takes a claim before which records may be missing.
 func (s *State) noteBreak(epoch epochs.Epoch, position uint64) {
 	s.custody.breaks = slice.Newest(append(s.custody.breaks, &logpb.Break{Epoch: uint64(epoch), Position: position}), rememberedBreaks)
-	// Two histories that begin from the same copy have different epochs, and so skip to different ids.
+	// Two lineages that begin from the same copy have different epochs, and so skip to different ids.
 	if s.Version() >= version.SkippedIDs {
 		s.lastID += lostIDs + uint32(epoch%lostIDs) //mutant:skip-ids
 	}
@@ -78,27 +78,27 @@ func (s *State) Lost(served epochs.Epoch, position uint64) bool {
 	})
 }
 
-func (s *State) enterHistory(claim *logpb.Claim) {
+func (s *State) enterLineage(claim *logpb.Claim) {
 	c := &s.custody
 	switch {
-	case claim.History == 0, s.position == 1:
+	case claim.Lineage == 0, s.position == 1:
 	case claim.Cause == logpb.Claim_CAUSE_DRAINED:
-		// The keys go on for as long as owners hand them over. A build that vouches for nothing leaves no history either.
-		if c.history != 0 && c.history != claim.History {
+		// The keys go on for as long as owners hand them over. A build that vouches for nothing leaves no lineage either.
+		if c.lineage != 0 && c.lineage != claim.Lineage {
 			c.unvouched = true
 			s.noteBreak(epochs.Epoch(claim.Epoch), s.position) //mutant:unvouched-drain
 		}
-	case c.unvouched || c.history != claim.History:
+	case c.unvouched || c.lineage != claim.Lineage:
 		s.breakLog(epochs.Epoch(claim.Epoch), s.position)
 	}
-	s.carryKeysInto(cmp.Or(claim.History, c.history))
-	if c.history != 0 {
+	s.carryKeysInto(cmp.Or(claim.Lineage, c.lineage))
+	if c.lineage != 0 {
 		s.wearKeys(claim)
 	}
 }
 
 // wearKeys deals with the keys that have no range of SSRCs left for a claim. After a crash they are dropped,
-// since the successor could not rotate a slot. A drain's successor is given the rest of the old owner's range.
+// since the successor could not change a slot's SSRC. A drain's successor is given the rest of the old owner's range.
 func (s *State) wearKeys(claim *logpb.Claim) {
 	if claim.Cause != logpb.Claim_CAUSE_DRAINED || s.Version() < version.HandedSSRCs {
 		s.dropKeys(index.Exhausted)
@@ -112,14 +112,14 @@ func (s *State) wearKeys(claim *logpb.Claim) {
 	}
 }
 
-// carryKeysInto keeps later owners clear of what no owner can vouch for: that it was not replaced in a history which was lost.
-func (s *State) carryKeysInto(history uint64) {
-	if s.custody.history != history && s.custody.history != 0 {
+// carryKeysInto keeps later owners clear of what no owner can vouch for: that it was not replaced in a lineage which was lost.
+func (s *State) carryKeysInto(lineage uint64) {
+	if s.custody.lineage != lineage && s.custody.lineage != 0 {
 		for _, m := range s.members {
 			if m.Progress != nil {
 				m.Claims = index.Skip(m.Claims)
 			}
 		}
 	}
-	s.custody.history = history
+	s.custody.lineage = lineage
 }

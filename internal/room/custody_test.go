@@ -11,11 +11,11 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-func TestKeysOutliveAHistoryOnlyIfTheirOwnerVouchedForTheLog(t *testing.T) {
+func TestKeysOutliveALineageOnlyIfTheirOwnerVouchedForTheLog(t *testing.T) {
 	const crash, drain, vouch = logpb.Claim_CAUSE_FAILED, logpb.Claim_CAUSE_DRAINED, logpb.Claim_CAUSE_UNSPECIFIED
 	type step struct {
 		cause   logpb.Claim_Cause
-		history uint64
+		lineage uint64
 	}
 	for name, c := range map[string]struct {
 		steps []step
@@ -33,16 +33,16 @@ func TestKeysOutliveAHistoryOnlyIfTheirOwnerVouchedForTheLog(t *testing.T) {
 		id := s.Members()[0].Participant.Id
 		s.Add(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: id, Sealed: []byte("keys")}}})
 		served := s.Epoch() + 1
-		s.Claim(&logpb.Claim{Epoch: uint64(served), Cause: crash, History: 1})
+		s.Claim(&logpb.Claim{Epoch: uint64(served), Cause: crash, Lineage: 1})
 		whole := s.Position()
 		for _, step := range c.steps {
 			if step.cause == vouch {
-				s.Add(s.Vouch(step.history))
+				s.Add(s.Vouch(step.lineage))
 				if s.Epoch() == served {
 					whole = s.Position()
 				}
 			} else {
-				s.Claim(&logpb.Claim{Epoch: uint64(s.Epoch()) + 1, Cause: step.cause, History: step.history})
+				s.Claim(&logpb.Claim{Epoch: uint64(s.Epoch()) + 1, Cause: step.cause, Lineage: step.lineage})
 			}
 			s = viaSnapshot(s)
 		}
@@ -55,11 +55,11 @@ func TestKeysOutliveAHistoryOnlyIfTheirOwnerVouchedForTheLog(t *testing.T) {
 	}
 }
 
-func TestKeysSkipRangesInEachHistoryUntilNoneIsLeft(t *testing.T) {
+func TestKeysSkipRangesInEachLineageUntilNoneIsLeft(t *testing.T) {
 	const crash, drain = logpb.Claim_CAUSE_FAILED, logpb.Claim_CAUSE_DRAINED
 	for _, c := range []struct {
-		cause            logpb.Claim_Cause
-		histories, moves int
+		cause           logpb.Claim_Cause
+		lineages, moves int
 	}{
 		{crash, 0, 1023}, {crash, 1, 15}, {crash, 3, 15}, {crash, 4, 0}, {crash, 40, 0},
 		// A drain needs no range, so only the count of claims ends its keys.
@@ -69,7 +69,7 @@ func TestKeysSkipRangesInEachHistoryUntilNoneIsLeft(t *testing.T) {
 		s.Add(s.Vouch(1))
 		id := s.Members()[0].Participant.Id
 		s.Add(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: id, Sealed: []byte("keys")}}})
-		for i := range c.histories {
+		for i := range c.lineages {
 			s.Add(s.Vouch(uint64(i + 2)))
 		}
 		moves := -1
@@ -77,7 +77,7 @@ func TestKeysSkipRangesInEachHistoryUntilNoneIsLeft(t *testing.T) {
 			s.Claim(&logpb.Claim{Epoch: uint64(s.Epoch()) + 1, Cause: c.cause})
 		}
 		if moves != c.moves {
-			t.Errorf("after %d new histories the keys lasted for %d moves by %v, want %d", c.histories, moves, c.cause, c.moves)
+			t.Errorf("after %d new histories the keys lasted for %d moves by %v, want %d", c.lineages, moves, c.cause, c.moves)
 		}
 	}
 }
@@ -104,7 +104,7 @@ func TestKeysThatOnlyDrainsHaveKeptNeverGetARangeAgain(t *testing.T) {
 	}
 }
 
-func TestKeysOutlastAnyNumberOfDrainsAfterANewHistory(t *testing.T) {
+func TestKeysOutlastAnyNumberOfDrainsAfterANewLineage(t *testing.T) {
 	knownbug.Expect(t, "has dropped the keys")
 	s := meeting()
 	s.Add(s.Vouch(1))
@@ -126,10 +126,10 @@ func TestSomebodyWhoWasKeyedAfterOneBreakIsNotHeldToItAtTheNext(t *testing.T) {
 	s.Add(&logpb.Entry{Event: joined, Detail: &logpb.Entry_Credentials{Credentials: &logpb.Credentials{SecretHash: joining.HashSecret(secret)}}})
 	s.Claim(&logpb.Claim{Epoch: uint64(s.Epoch()) + 1, Cause: logpb.Claim_CAUSE_FAILED})
 	var read uint64
-	for history := range uint64(2) {
+	for lineage := range uint64(2) {
 		s.Add(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: 99, Sealed: []byte("keys")}}})
 		read = s.Position()
-		s.Claim(&logpb.Claim{Epoch: uint64(s.Epoch()) + 1, Cause: logpb.Claim_CAUSE_FAILED, History: history + 1})
+		s.Claim(&logpb.Claim{Epoch: uint64(s.Epoch()) + 1, Cause: logpb.Claim_CAUSE_FAILED, Lineage: lineage + 1})
 	}
 	s = viaSnapshot(s)
 	if s.Forked(&clusterpb.Resumption{Secret: secret, Position: read}) || !s.Forked(&clusterpb.Resumption{Secret: secret, Position: read + 1}) {

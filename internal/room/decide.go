@@ -62,8 +62,8 @@ func (s *State) Request(actor uint32, counter uint64, change *signalpb.Change) *
 // decide takes a nil actor for the admin API.
 func (s *State) decide(actor *logpb.Member, grants *signalpb.Grants, change *signalpb.Change) *logpb.Entry {
 	d := s.newDecision(actor, grants)
-	if identity := d.formerSubject(change); identity != "" {
-		return d.outcome(d.aboutFormer(identity, change))
+	if identity := d.departedSubject(change); identity != "" {
+		return d.outcome(d.aboutDeparted(identity, change))
 	}
 	return d.outcome(d.validate(change))
 }
@@ -86,7 +86,7 @@ type decision struct {
 	self   uint32
 	grants *signalpb.Grants
 	entry  *logpb.Entry
-	// followed is the new id of somebody whom the actor has named by that of an earlier, visible stay.
+	// followed is the new id of somebody whom the actor has named by that of an earlier, visible session.
 	followed uint32
 }
 
@@ -118,7 +118,7 @@ func (d decision) validate(change *signalpb.Change) *signalpb.Error {
 	case *signalpb.Change_Leave:
 		return d.leave(kind.Leave)
 	case *signalpb.Change_Reconnect:
-		if Tethered(d.actor) { // It may have subscribed as somebody's second connection.
+		if HasGatewayDTLS(d.actor) { // It may have subscribed as somebody's second connection.
 			return refuse(signalpb.Error_CODE_INVALID, "a transport whose DTLS ends in a gateway cannot be replaced")
 		}
 		return d.reconnect(kind.Reconnect)

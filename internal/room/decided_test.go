@@ -50,7 +50,7 @@ func TestThoseWhoHaveLeftLeaveTheRoomItsSpace(t *testing.T) {
 	}
 }
 
-// A newer token's value takes the place of a ruling's.
+// A newer token's value takes the place of an attribute override's.
 func TestNewerTokensLeaveTheRoomItsSpace(t *testing.T) {
 	s, signed := meeting(), map[string]string{"k": strings.Repeat("v", MaxAttributes-1)}
 	for i := range 4000 {

@@ -10,7 +10,7 @@ import (
 
 const watches = "hidden: true subscribe: true"
 
-func TestAHiddenStayDoesNotPassTheDoor(t *testing.T) {
+func TestAHiddenSessionDoesNotPassTheDoor(t *testing.T) {
 	for name, then := range map[string]func(*stage, uint32){
 		"still there": func(*stage, uint32) {},
 		"left":        func(s *stage, eve uint32) { s.asks(eve, accepted, `leave {}`) },
@@ -43,21 +43,21 @@ func (s *stage) churn() {
 	s.add()
 }
 
-// follows has the admin API move a participant, who then joins this room with her pass.
+// follows has the admin API move a participant, who then joins this room with her transfer token.
 func (s *stage) follows(id uint32, change string, args ...any) {
 	s.Helper()
 	held := s.Member(id).Credentials
 	held.Transport.FollowsMoves = true
 	s.asks(admin, accepted, change, args...)
-	admission := joining.AdmissionBy(s.PassFor(held.SecretHash))
-	admission.Transport, admission.Pass.From = transport(), admission.Pass.To
+	admission := joining.AdmissionBy(s.TransferTokenFor(held.SecretHash))
+	admission.Transport, admission.TransferToken.From = transport(), admission.TransferToken.To
 	s.secrets++
 	entries, refusal := s.Admit(secretOf(s.secrets), admission, 0)
 	s.add(entries...)
 	s.expect(s.Holder(secretOf(s.secrets)) != 0, fmt.Sprint("her in with her pass, and not ", refusal))
 }
 
-func TestAHiddenStayKeepsAnEarlierAdmission(t *testing.T) {
+func TestAHiddenSessionKeepsAnEarlierAdmission(t *testing.T) {
 	s := newStage(t)
 	s.joins("ada", speaks, accepted)
 	s.joins("bot", watches+" wait: true", accepted)

@@ -38,7 +38,7 @@ func (s *State) absorbLegacy(entry *logpb.Entry) {
 func (s *State) happenLegacy(event *signalpb.Event, entry *logpb.Entry) {
 	switch kind := event.Kind.(type) {
 	case *signalpb.Event_Joined:
-		s.applyJoin(kind.Joined, entry, func(m *logpb.Member, departed *logpb.Former) {
+		s.applyJoin(kind.Joined, entry, func(m *logpb.Member, departed *logpb.DepartedParticipant) {
 			m.AdminKeys, m.AdminSetUs = slices.Sorted(maps.Keys(departed.GetAdminAttributes())), departed.GetAdminSetUs()
 		})
 	case *signalpb.Event_Left:

@@ -16,7 +16,7 @@ func (d decision) message(message *signalpb.AppMessage) *signalpb.Error {
 		return refusal
 	}
 	limit, size := MaxMessage, len(message.GetTopic())+len(message.GetData())+len(message.GetSpeaksFor())
-	if Tethered(d.actor) {
+	if HasGatewayDTLS(d.actor) {
 		limit = MaxChannelMessage
 	}
 	if size > limit {

@@ -15,7 +15,7 @@ import (
 )
 
 // Once the other room has invited them, a move is decided in the log of the room that people leave. One entry marks them, and their departures
-// are then owed, so a successor finishes what a crash has cut short. Each departure leaves a pass in the state. Her client is given that
+// are then owed, so a successor finishes what a crash has cut short. Each departure leaves a transfer token in the state. Her client is given that
 // with the end of its session, or of any later resume, and joins the other room with it. So she is never in both.
 
 // follows reports whether a participant's client would go where it is sent.
@@ -101,7 +101,7 @@ func (s *State) applyMoving(moving *logpb.Moving, nowUs int64) {
 		}
 		m.MovingTo = &moving.To
 		if moving.Override != nil {
-			s.redecide(m, m.Rulings, s.dated(moving.Override, m.Credentials, nowUs))
+			s.redecide(m, m.AttributeOverrides, s.dated(moving.Override, m.Credentials, nowUs))
 		}
 	}
 }
@@ -111,7 +111,7 @@ func (s *State) owedByMovers() (entries []*logpb.Entry) {
 	var leaving []uint32
 	for id, m := range s.members {
 		principal := s.members[m.Credentials.GetTransport().GetReceivesFor()]
-		servesMover := Tethered(m) && principal != nil && principal.MovingTo != nil
+		servesMover := HasGatewayDTLS(m) && principal != nil && principal.MovingTo != nil
 		if m.MovingTo != nil || servesMover {
 			leaving = append(leaving, id)
 		}
@@ -127,28 +127,28 @@ func (s *State) owedByMovers() (entries []*logpb.Entry) {
 	return entries
 }
 
-// passOf describes a member who is being moved to a room, or with no name to her own meeting.
-func (s *State) passOf(m *logpb.Member, to string, nowUs int64) *logpb.Pass {
+// transferTokenOf describes a member who is being moved to a room, or with no name to her own meeting.
+func (s *State) transferTokenOf(m *logpb.Member, to string, nowUs int64) *logpb.TransferToken {
 	who := shallowCopy(m.Participant)
 	who.Id, who.Grants = 0, nil
 	decided := joining.RecordOf(m)
-	decided.Participant, decided.Silenced, decided.Rulings = m.Participant.Id, silencedSources(m), portableRulings(m)
-	decided.Pass, decided.RejoinedAs = 0, nil
-	pass := &logpb.Pass{
-		To: to, FromLife: uint64(s.MeetingID()), Participant: who, Decided: decided, MovedUs: nowUs + s.ClockSkewUs(),
+	decided.Participant, decided.Silenced, decided.AttributeOverrides = m.Participant.Id, silencedSources(m), portableAttributeOverrides(m)
+	decided.TransferToken, decided.RejoinedAs = 0, nil
+	transferToken := &logpb.TransferToken{
+		To: to, FromMeetingId: uint64(s.MeetingID()), Participant: who, Decided: decided, MovedUs: nowUs + s.ClockSkewUs(),
 		Grants: cmp.Or(m.Override.GetSigned(), m.Credentials.GetGrants()), SignedKeys: signedKeys(m), EditableAttributes: m.Credentials.GetEditableAttributes(),
 	}
 	if s.Version() >= version.Invitations {
-		pass.Invited, pass.UntilUs = to != "", nowUs+joining.MoveLife.Microseconds()
+		transferToken.Invited, transferToken.UntilUs = to != "", nowUs+joining.MoveLifetime.Microseconds()
 	}
-	return pass
+	return transferToken
 }
 
-// opensDoor is OpensDoor, but also takes a pass of version 5, which has no invitation. It is surely for this meeting if none has ended in its life.
-func (s *State) opensDoor(pass *logpb.Pass, now time.Duration) bool {
-	uninvited := pass != nil && !pass.Invited && !joining.LeadsBack(pass)
-	endedLately := s.history().Ended.GetTimeUs() > max(now-joining.MoveLife, 0).Microseconds()
-	return s.OpensDoor(pass) || uninvited && !endedLately
+// opensDoor is OpensDoor, but also takes a transfer token of version 5, which has no invitation. It is surely for this meeting if none has ended in its life.
+func (s *State) opensDoor(transferToken *logpb.TransferToken, now time.Duration) bool {
+	uninvited := transferToken != nil && !transferToken.Invited && !joining.LeadsBack(transferToken)
+	endedLately := s.history().Ended.GetTimeUs() > max(now-joining.MoveLifetime, 0).Microseconds()
+	return s.OpensDoor(transferToken) || uninvited && !endedLately
 }
 
 // TakeMovers decides another room's question. The entry is nil if it changes nothing.

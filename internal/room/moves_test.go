@@ -27,8 +27,8 @@ func TestASuccessorOwesTheRestOfAMove(t *testing.T) {
 		s.Add(owed)
 	}
 	s = Restore(proto.CloneOf(s.Snapshot()))
-	if pass := s.PassFor(secretHash); s.Size() != 1 || !pass.GetDecided().GetOverride().GetChange().GetHidden() {
-		t.Errorf("%d people are left, and the pass is %v", s.Size(), pass)
+	if transferToken := s.TransferTokenFor(secretHash); s.Size() != 1 || !transferToken.GetDecided().GetOverride().GetChange().GetHidden() {
+		t.Errorf("%d people are left, and the pass is %v", s.Size(), transferToken)
 	}
 }
 

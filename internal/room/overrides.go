@@ -44,7 +44,7 @@ func (s *State) cutoffAfter(earlierUs int64, held joining.HeldToken, nowUs int64
 // carriedGrants returns the grants that a join starts with. What was changed in this
 // meeting holds, or a reload would lift a mute: apps sign a new token for each page.
 // Only a newer token with other grants shows that the app has decided anew.
-func carriedGrants(departed *logpb.Former, admission *clusterpb.Admission) (*signalpb.Grants, *logpb.Override) {
+func carriedGrants(departed *logpb.DepartedParticipant, admission *clusterpb.Admission) (*signalpb.Grants, *logpb.Override) {
 	earlier := departed.GetOverride()
 	if earlier == nil {
 		return admission.Grants, nil

@@ -79,7 +79,7 @@ func (c *crowd) step() {
 	case n < 20:
 		c.add(c.LapsePlaces())
 	case n < 100:
-		c.add(c.PassDeadlines(c.now))
+		c.add(c.TransferTokenDeadlines(c.now))
 	case n < 300:
 		c.invite(identity)
 	case n < 700:
@@ -114,8 +114,8 @@ func TestASnapshotKeepsEveryPartOfEachIdentitysRecord(t *testing.T) {
 	}
 	all := c.Snapshot()
 	for name, size := range map[string]int{
-		"formers": len(all.Formers), "decided": len(all.Decided), "sleepers": len(all.Sleepers), "attended": len(all.Attended), "guests": len(all.Guests),
-		"guests' exits": len(all.GuestExits), "passes": len(all.Passes), "invitations": len(all.Invitations), "removals": len(all.Removals),
+		"formers": len(all.RecentlyDeparted), "decided": len(all.Decided), "sleepers": len(all.EarlierDeparted), "attended": len(all.Attended), "guests": len(all.Guests),
+		"guests' exits": len(all.GuestExits), "passes": len(all.TransferTokens), "invitations": len(all.Invitations), "removals": len(all.Removals),
 	} {
 		if size == 0 {
 			t.Errorf("the crowd has left no %s", name)
@@ -138,8 +138,8 @@ func TestEvictionIsBoundedAndSparesDecisions(t *testing.T) {
 		c.add(c.Dismiss(c.lastID, signalpb.Leave_REASON_TIMED_OUT))
 	}
 	c.State = viaSnapshot(c.State)
-	if all := c.Snapshot(); len(all.Formers) != 1024 || len(all.Sleepers) != 2*joining.MaxRemovals || len(all.Attended) != passers+1-len(all.Formers)-len(all.Sleepers) {
-		t.Errorf("the room keeps %d recent sessions, %d older ones and %d hashes", len(all.Formers), len(all.Sleepers), len(all.Attended))
+	if all := c.Snapshot(); len(all.RecentlyDeparted) != 1024 || len(all.EarlierDeparted) != 2*joining.MaxRemovals || len(all.Attended) != passers+1-len(all.RecentlyDeparted)-len(all.EarlierDeparted) {
+		t.Errorf("the room keeps %d recent sessions, %d older ones and %d hashes", len(all.RecentlyDeparted), len(all.EarlierDeparted), len(all.Attended))
 	}
 	c.about("", `policy{locked:true}`)
 	for identity, want := range map[string]signalpb.Error_Code{"muted": accepted, "plain": accepted, "0": accepted, "removed": forbidden, "stranger": forbidden} {
@@ -164,7 +164,7 @@ func TestAnIdentityHoldsOneSeatForAsLongAsAnyReasonLasts(t *testing.T) {
 	if seats := c.SeatsHeld(""); seats != 1 {
 		t.Errorf("only invited, she holds %d", seats)
 	}
-	c.add(c.PassDeadlines(c.now + joining.PassMemory))
+	c.add(c.TransferTokenDeadlines(c.now + joining.TransferTokenMemory))
 	if seats := c.SeatsHeld(""); seats != 0 {
 		t.Errorf("once that has lapsed, she holds %d", seats)
 	}

@@ -26,13 +26,13 @@ type Reader struct {
 func ReaderOf(m *logpb.Member) Reader { return ReaderOfSession(SessionOf(m)) }
 
 // ReaderOfSession returns the Reader of a session that the log describes.
-func ReaderOfSession(session *logpb.Stay) Reader {
+func ReaderOfSession(session *logpb.EndedSession) Reader {
 	return Reader{ID: session.Participant, Grants: session.Grants, JoinedAt: session.JoinedAt, readsFrom: session.ReadsFrom, readChanges: session.ReadChanges}
 }
 
 // SessionOf describes a participant's session for the log.
-func SessionOf(m *logpb.Member) *logpb.Stay {
-	return &logpb.Stay{
+func SessionOf(m *logpb.Member) *logpb.EndedSession {
+	return &logpb.EndedSession{
 		Participant: m.GetParticipant().GetId(), SecretHash: m.GetCredentials().GetSecretHash(), Grants: m.GetCredentials().GetGrants(),
 		JoinedAt: m.GetJoinedAt(), ReadsFrom: m.GetReadsFrom(), ReadChanges: m.GetReadChanges(),
 	}

@@ -16,7 +16,7 @@ import (
 
 // Forked reports whether a resume may come from somebody who has read records that are no longer in the log.
 func (s *State) Forked(resume *clusterpb.Resumption) bool {
-	served, meeting := epochs.Epoch(resume.Served), epochs.Epoch(resume.Life)
+	served, meeting := epochs.Epoch(resume.Served), epochs.Epoch(resume.MeetingId)
 	if last := cmp.Or(served, meeting); last != 0 && s.BeforeEra(last) {
 		return true
 	}
@@ -37,12 +37,12 @@ func (s *State) Forked(resume *clusterpb.Resumption) bool {
 // Invites reports whether a secret's holder, whose feed is lost, may be told to join again.
 func (s *State) Invites(resume *clusterpb.Resumption) bool {
 	switch session := s.Suspended(joining.HashSecret(resume.Secret)); {
-	case !s.GoesOn(epochs.Epoch(resume.Life)):
+	case !s.GoesOn(epochs.Epoch(resume.MeetingId)):
 		return false
 	case session != nil:
 		return !session.Removed //mutant:removed-before-era
 	}
-	return s.Holder(resume.Secret) != 0 || s.Recovered(resume.Life, resume.Participant)
+	return s.Holder(resume.Secret) != 0 || s.Recovered(resume.MeetingId, resume.Participant)
 }
 
 // knows reports whether the log has any record of a secret's session.
@@ -52,10 +52,10 @@ func (s *State) knows(secret []byte) bool {
 
 // WhyGone returns the reason for which a resume is ended for good.
 func (s *State) WhyGone(resume *clusterpb.Resumption) *signalpb.Error {
-	if !s.knows(resume.Secret) && (s.MayHaveLost(epochs.Epoch(resume.Life)) || s.Forked(resume)) {
+	if !s.knows(resume.Secret) && (s.MayHaveLost(epochs.Epoch(resume.MeetingId)) || s.Forked(resume)) {
 		return joining.SessionLost()
 	}
-	if meeting := epochs.Epoch(resume.Life); s.Over(meeting) && !s.GoesOn(meeting) {
+	if meeting := epochs.Epoch(resume.MeetingId); s.Over(meeting) && !s.GoesOn(meeting) {
 		return joining.MeetingEnded()
 	}
 	return refuse(signalpb.Error_CODE_GONE, "the participant is not in the room")
@@ -64,17 +64,17 @@ func (s *State) WhyGone(resume *clusterpb.Resumption) *signalpb.Error {
 // Recover returns the entry that adds a session which a new era has lost. It returns nil if the log has
 // that session, or an end that came after it, or if the session's gateway does not speak for it.
 func (s *State) Recover(resume *clusterpb.Resumption) *logpb.Entry {
-	meeting := epochs.Epoch(resume.Life)
+	meeting := epochs.Epoch(resume.MeetingId)
 	// A join whose answer an earlier era lost was repeated with the same secret, so the log may have only the first of its two sessions.
 	first := s.Suspended(joining.HashSecret(resume.Secret))
-	isSameSession := first == nil || first.Removed || first.Life >= resume.Life
+	isSameSession := first == nil || first.Removed || first.MeetingId >= resume.MeetingId
 	known := s.knows(resume.Secret) && isSameSession //mutant:second-stay
 	mayBeLost := resume.Recoverable &&               //mutant:recoverable
 		s.BeforeEra(meeting) && //mutant:before-era
 		!s.ShowsEnd(meeting) //mutant:recover-after-end
-	if !mayBeLost || known || s.Recovered(resume.Life, resume.Participant) {
+	if !mayBeLost || known || s.Recovered(resume.MeetingId, resume.Participant) {
 		return nil
 	}
-	session := &logpb.Former{Life: resume.Life, Participant: resume.Participant, Interrupted: joining.HashStart(joining.HashSecret(resume.Secret))}
+	session := &logpb.DepartedParticipant{MeetingId: resume.MeetingId, Participant: resume.Participant, Interrupted: joining.HashStart(joining.HashSecret(resume.Secret))}
 	return &logpb.Entry{Detail: &logpb.Entry_Recovered{Recovered: session}}
 }

@@ -145,7 +145,7 @@ func (s *State) grant(m *logpb.Member, grants *signalpb.Grants, override *logpb.
 	override = proto.CloneOf(override)
 	m.Participant, m.Credentials = shallowCopy(m.Participant), proto.CloneOf(m.Credentials)
 	m.Participant.Grants, m.Credentials.Grants, override.TimeUs = grants, grants, cutoffUs
-	s.redecide(m, m.Rulings, override)
+	s.redecide(m, m.AttributeOverrides, override)
 	if !grants.GetSubscribe() {
 		m.Subscriptions = nil
 		s.limitResuming(m)

@@ -163,10 +163,10 @@ func (s *State) addsSaved(entry *logpb.Entry) bool {
 	return next != nil && (s.saved == nil || len(next.Metadata) > len(s.saved.Metadata))
 }
 
-// redecide replaces a member's rulings and override. A meeting never drops those, and nobody can be kept from leaving, so they count from when they are made.
-func (s *State) redecide(m *logpb.Member, rulings map[string]*logpb.Ruling, override *logpb.Override) {
+// redecide replaces a member's attribute overrides and override. A meeting never drops those, and nobody can be kept from leaving, so they count from when they are made.
+func (s *State) redecide(m *logpb.Member, attributeOverrides map[string]*logpb.AttributeOverride, override *logpb.Override) {
 	s.decidedSize -= joining.DecidedSize(m.Participant.GetIdentity(), m)
-	m.Rulings, m.Override = rulings, override
+	m.AttributeOverrides, m.Override = attributeOverrides, override
 	s.decidedSize += joining.DecidedSize(m.Participant.GetIdentity(), m)
 }
 
@@ -174,13 +174,13 @@ func (s *State) redecide(m *logpb.Member, rulings map[string]*logpb.Ruling, over
 func (s *State) addsDecisions(entry *logpb.Entry) bool {
 	event := entry.Event
 	if change := event.GetAttributes(); change != nil {
-		return change.Participant != event.Actor && addsRulings(s.members[change.Participant], change.Values, event.Actor == 0)
+		return change.Participant != event.Actor && addsAttributeOverrides(s.members[change.Participant], change.Values, event.Actor == 0)
 	}
 	if who := event.GetJoined(); who != nil { // A newer token's values take the place of those that the admin API set.
 		departed := s.LastSession(who.Identity)
-		rulings, _ := carriedRulings(departed, entry.GetCredentials(), who.Attributes)
-		for key, ruling := range rulings {
-			if len(ruling.Value) > len(departed.Rulings[key].GetValue()+departed.AdminAttributes[key]) {
+		attributeOverrides, _ := carriedAttributeOverrides(departed, entry.GetCredentials(), who.Attributes)
+		for key, attributeOverride := range attributeOverrides {
+			if len(attributeOverride.Value) > len(departed.AttributeOverrides[key].GetValue()+departed.AdminAttributes[key]) {
 				return true
 			}
 		}

@@ -100,7 +100,7 @@ func Restore(from *logpb.State) *State {
 	}
 	for _, m := range from.Members {
 		s.add(m)
-		if from.History == 0 {
+		if from.Lineage == 0 {
 			forgetPauses(m)
 		}
 	}
@@ -126,7 +126,7 @@ func (s *State) Snapshot() *logpb.State {
 		Commands: slices.Concat(s.commands.plain, s.commands.keyed), RepeatableUntilUs: s.commands.repeatableUntilUs,
 		BoundaryAt: s.boundary.position, BoundaryUs: s.boundary.timeUs,
 		Saved: s.saved, VisitedUs: s.visitedUs, EmptyS: s.emptyS, Temporary: s.temporary, ExpectedSize: s.expectedSize, Timeline: s.timeline,
-		History: s.custody.history, Unvouched: s.custody.unvouched, Breaks: s.custody.breaks, Predecessors: s.predecessors,
+		Lineage: s.custody.lineage, Unvouched: s.custody.unvouched, Breaks: s.custody.breaks, Predecessors: s.predecessors,
 		BudgetUntilUs: s.budgetUntilUs, Tenures: s.tenures, Members: s.Members(), Tracks: s.Tracks(), Recordings: s.recordings,
 	}
 	snapshot.Agents = s.agents.Snapshot()

@@ -73,7 +73,7 @@ func (s *State) targetOfNamed(command *clusterpb.Command) (target, *signalpb.Err
 	switch {
 	case s.Ended() && command.Change.GetReadmit() == nil:
 		return target{}, noMeeting()
-	case epochs.MeetingID(command.Life) != s.MeetingID(): //mutant:command-meeting
+	case epochs.MeetingID(command.MeetingId) != s.MeetingID(): //mutant:command-meeting
 		return target{}, refuse(signalpb.Error_CODE_NOT_FOUND, "the call names another meeting than the room's latest")
 	}
 	return target{meeting: true, saved: command.Delete}, nil
@@ -121,7 +121,7 @@ func (s *State) begunSince(command *clusterpb.Command) bool {
 	}
 	// A position says nothing of a later log, and an epoch does. The people whom a new era
 	// put out come back by themselves, so a command that names no track follows them.
-	found, namesTrack := epochs.Epoch(command.Life), command.Change.GetMute() != nil || command.Change.GetUnpublish() != nil
+	found, namesTrack := epochs.Epoch(command.MeetingId), command.Change.GetMute() != nil || command.Change.GetUnpublish() != nil
 	laterMeeting, followsPeople := found != 0 && s.MeetingID().Follows(found), !namesTrack && s.GoesOn(found)
 	return since(started, command) || laterMeeting && !followsPeople
 }
@@ -162,7 +162,9 @@ func closes(before, after *signalpb.Policy) bool {
 	return locks || after.GetWaitingRoom() && !before.GetWaitingRoom()
 }
 
-func namesMeeting(command *clusterpb.Command) bool { return command.Life != 0 && !command.LifeImplied }
+func namesMeeting(command *clusterpb.Command) bool {
+	return command.MeetingId != 0 && !command.MeetingIdImplied
+}
 
 // isRepeat reports whether an earlier try of the call was left undecided.
 func isRepeat(command *clusterpb.Command) bool {

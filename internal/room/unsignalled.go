@@ -18,8 +18,8 @@ const ProblemAttribute = "lantern.problem"
 // Unsignalled reports whether a participant's client can be told nothing after its first Route.
 func Unsignalled(m *logpb.Member) bool { return m.GetCredentials().GetTransport().GetUnsignalled() }
 
-// Tethered reports whether a participant's DTLS ends in a gateway, so that she cannot stay without that one.
-func Tethered(m *logpb.Member) bool { return m.GetCredentials().GetTransport().GetGatewayDtls() }
+// HasGatewayDTLS reports whether a participant's DTLS ends in a gateway, so that she cannot stay without that one.
+func HasGatewayDTLS(m *logpb.Member) bool { return m.GetCredentials().GetTransport().GetGatewayDtls() }
 
 // NoRelay refuses a client that could reach no successor of its worker. No other refusal of a join has its code.
 func NoRelay() *signalpb.Error {
@@ -68,14 +68,14 @@ func (s *State) ReportProblem(id uint32, problem string) *logpb.Entry {
 	if !Unsignalled(m) || m.Participant.Attributes[ProblemAttribute] == problem || CheckAttributes(merged(m.Participant.Attributes, values)) != nil {
 		return nil
 	}
-	// As the participant's own doing it ends with her stay. What the admin API sets would carry over to the next.
+	// As the participant's own doing it ends with her session. What the admin API sets would carry over to the next.
 	return &logpb.Entry{Event: &signalpb.Event{Actor: id, Kind: &signalpb.Event_Attributes{Attributes: &signalpb.Attributes{Participant: id, Values: values}}}}
 }
 
 // extend adds to a transport's numbering, since a standard client numbers a kind of media only when it first offers some.
 // What has a number keeps it, so no packet that is on its way changes its meaning.
 func (d decision) extend(more *signalpb.Transport) *signalpb.Error {
-	if !Tethered(d.actor) {
+	if !HasGatewayDTLS(d.actor) {
 		return refuse(signalpb.Error_CODE_INVALID, "only a transport whose DTLS ends in a gateway can be extended")
 	}
 	transport := proto.CloneOf(d.actor.Credentials.Transport)
@@ -101,7 +101,7 @@ func numbering(t *signalpb.Transport) []*uint32 {
 // mayReceive reports whether a participant may subscribe, as far as that depends on the one whom she receives for.
 func (s *State) mayReceive(m *logpb.Member) bool {
 	principal := m.GetCredentials().GetTransport().GetReceivesFor()
-	isSecondConnection := principal != 0 && Tethered(m) && Hidden(m.Participant)
+	isSecondConnection := principal != 0 && HasGatewayDTLS(m) && Hidden(m.Participant)
 	return !isSecondConnection || s.members[principal].GetCredentials().GetGrants().GetSubscribe()
 }
 

@@ -28,7 +28,7 @@ func TestLogsOfEarlierVersionsReplayAsTheyDid(t *testing.T) {
 		// These were added later, and nothing else in a replay depends on them.
 		got.BoundaryAt, got.BoundaryUs = 0, 0
 		for _, command := range got.Commands {
-			command.Life = 0
+			command.MeetingId = 0
 		}
 		if !proto.Equal(got, want) {
 			t.Errorf("a log of version %d replays to a state of %d bytes, unlike the one of %d that it had", version, proto.Size(got), proto.Size(want))
@@ -44,7 +44,7 @@ func TestDecisionsAreRefusedOnceTheyCouldNotBeKept(t *testing.T) {
 		s.Add(s.Dismiss(s.lastID, signalpb.Leave_REASON_LEFT))
 	}
 	s = viaSnapshot(s)
-	if people < len(s.Snapshot().Formers)+1000 || about("guest", label) != limit || about("moderator", `grants {moderate: false}`) != accepted {
+	if people < len(s.Snapshot().RecentlyDeparted)+1000 || about("guest", label) != limit || about("moderator", `grants {moderate: false}`) != accepted {
 		t.Fatalf("after %d people, attributes should be refused and a demotion taken", people)
 	}
 	join(s, "0", 9, nil)

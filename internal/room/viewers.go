@@ -52,7 +52,7 @@ func (s *State) applyRestriction(m *signalpb.Restrict) {
 
 // mayView takes a second connection for its participant.
 func (s *State) mayView(m *logpb.Member, track *signalpb.Track) bool {
-	if principal := m.GetCredentials().GetTransport().GetReceivesFor(); Tethered(m) && s.members[principal] != nil {
+	if principal := m.GetCredentials().GetTransport().GetReceivesFor(); HasGatewayDTLS(m) && s.members[principal] != nil {
 		m = s.members[principal]
 	}
 	identity := m.GetParticipant().GetIdentity()

@@ -13,7 +13,7 @@ import (
 const (
 	// generationShift is where an epoch's upper half begins.
 	generationShift = 32
-	// minLeap is more claims than a lost history can have made for one name.
+	// minLeap is more claims than a lost lineage can have made for one name.
 	minLeap = 1 << 16
 )
 
@@ -21,37 +21,37 @@ const (
 // that were acknowledged, so it claims every room again, for the same owner, under the era's first epoch.
 func Fence(t *Table, era uint32, time int64) []byte { return fence(t, t.header, era, time, 0) }
 
-// FenceHistory is Fence for the first batch of a history, which is what follows a comparison of the nodes' logs.
+// FenceLineage is Fence for the first batch of a lineage, which is what follows a comparison of the nodes' logs.
 // Nothing shows whether the log has gone back, so the batch assumes that it has: it lifts the floor
 // above any epoch that was lost, and has the app told to read its rooms again.
-func FenceHistory(t *Table, era uint32, time int64, history uint64) []byte {
-	return fence(t, t.header, era, time, history)
+func FenceLineage(t *Table, era uint32, time int64, lineage uint64) []byte {
+	return fence(t, t.header, era, time, lineage)
 }
 
-// FirstFence is FenceHistory for a shard's very first batch. It commits the place and the cluster version that the shard was founded for.
-func FirstFence(t *Table, era uint32, time int64, history uint64, place shardlist.Place, version uint32) []byte {
-	return fence(t, Header{version: version, Shard: place.Shard, Shards: place.Shards}, era, time, history)
+// FirstFence is FenceLineage for a shard's very first batch. It commits the place and the cluster version that the shard was founded for.
+func FirstFence(t *Table, era uint32, time int64, lineage uint64, place shardlist.Place, version uint32) []byte {
+	return fence(t, Header{version: version, Shard: place.Shard, Shards: place.Shards}, era, time, lineage)
 }
 
-// leap returns how far epochs move on in a history. Two histories that begin from the same copy leap differently.
-func leap(history uint64) uint64 { return minLeap + history%minLeap }
+// leap returns how far epochs move on in a lineage. Two lineages that begin from the same copy leap differently.
+func leap(lineage uint64) uint64 { return minLeap + lineage%minLeap }
 
-// liftedFloor returns where new rooms' epochs start in a new history.
-func liftedFloor(t *Table, timeUs int64, history uint64) uint64 {
+// liftedFloor returns where new rooms' epochs start in a new lineage.
+func liftedFloor(t *Table, timeUs int64, lineage uint64) uint64 {
 	highest := t.header.Floor
 	for _, r := range t.rooms {
 		highest = max(highest, r.epoch)
 	}
 	// The clock outranks generations that the log has lost.
 	generation := max(highest>>generationShift+1, uint64(epochs.GenerationAt(time.UnixMicro(timeUs))))
-	return generation<<generationShift + leap(history)
+	return generation<<generationShift + leap(lineage)
 }
 
 // nextEpoch returns the epoch of a claim that follows another. The low half always rises, since packets carry only that.
 func nextEpoch(last, claim *logpb.Claim, floor uint64) uint64 {
 	epoch := last.GetEpoch() + 1
-	if claim.GetHistory() != last.GetHistory() {
-		epoch += leap(claim.GetHistory()) //mutant:epoch-leap
+	if claim.GetLineage() != last.GetLineage() {
+		epoch += leap(claim.GetLineage()) //mutant:epoch-leap
 	}
 	// A drain's packets reach clients before they are told of its epoch, whose upper half they must then guess.
 	if claim.GetCause() == logpb.Claim_CAUSE_DRAINED {
@@ -60,10 +60,10 @@ func nextEpoch(last, claim *logpb.Claim, floor uint64) uint64 {
 	return max(epoch, floor>>generationShift<<generationShift|uint64(uint32(epoch)))
 }
 
-func fence(t *Table, header Header, era uint32, time int64, history uint64) []byte {
+func fence(t *Table, header Header, era uint32, time int64, lineage uint64) []byte {
 	d := &PendingBatch{table: t, Header: header, format: plainFormat}
 	d.Header.Time = max(time, t.header.Time+1)
-	if history != 0 && !header.RollCallOwed {
+	if lineage != 0 && !header.RollCallOwed {
 		d.Header.RollCallOwed, d.Header.KeptGeneration = true, header.Generation()
 	}
 	if era != t.header.Era {
@@ -74,22 +74,22 @@ func fence(t *Table, header Header, era uint32, time int64, history uint64) []by
 			d.format = newEraFormat
 		}
 		for _, name := range slices.Sorted(maps.Keys(t.rooms)) {
-			d.claimInNewEra(name, history)
+			d.claimInNewEra(name, lineage)
 		}
-	} else if history != 0 { //mutant:lift-floor
-		d.Header.Floor, d.Header.NoticeOwed = liftedFloor(t, d.Header.Time, history), true
+	} else if lineage != 0 { //mutant:lift-floor
+		d.Header.Floor, d.Header.NoticeOwed = liftedFloor(t, d.Header.Time, lineage), true
 	}
 	return append(d.Header.appendTo(nil, d.format), d.ops...)
 }
 
-func (d *PendingBatch) claimInNewEra(name string, history uint64) {
+func (d *PendingBatch) claimInNewEra(name string, lineage uint64) {
 	h := d.head(name)
 	d.format = newEraFormat
 	d.op(opClaim, name, h)
 	claim := &logpb.Claim{
 		Epoch: d.Header.Floor + 1, PreviousEpoch: h.epoch, Cause: logpb.Claim_CAUSE_FAILED,
 		Owner: h.claim.GetOwner(), Previous: h.claim.GetOwner(), TimeUs: d.Header.Time,
-		Era: d.Header.Era, PreviousEra: d.table.header.Era, History: history,
+		Era: d.Header.Era, PreviousEra: d.table.header.Era, Lineage: lineage,
 	}
 	d.ops = appendString(d.ops, encode(claim))
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// copyOfALog returns a shard with one room, "kept", in a history that begins some days after the copy was made.
-func copyOfALog(t *testing.T, upgraded bool, history uint64, days int) (claim func(room string, cause logpb.Claim_Cause) *logpb.Claim, table *Table) {
+// copyOfALog returns a shard with one room, "kept", in a lineage that begins some days after the copy was made.
+func copyOfALog(t *testing.T, upgraded bool, lineage uint64, days int) (claim func(room string, cause logpb.Claim_Cause) *logpb.Claim, table *Table) {
 	table = NewTable()
 	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	apply := func(batch []byte) {
@@ -23,7 +23,7 @@ func copyOfALog(t *testing.T, upgraded bool, history uint64, days int) (claim fu
 	claim = func(room string, cause logpb.Claim_Cause) *logpb.Claim {
 		batch := NewPendingBatch(table)
 		batch.Begin(now.UnixMicro())
-		made := batch.PutClaim(room, &logpb.Claim{Owner: &logpb.Worker{Id: 1}, Cause: cause, History: current})
+		made := batch.PutClaim(room, &logpb.Claim{Owner: &logpb.Worker{Id: 1}, Cause: cause, Lineage: current})
 		apply(batch.Batch())
 		return made
 	}
@@ -33,8 +33,8 @@ func copyOfALog(t *testing.T, upgraded bool, history uint64, days int) (claim fu
 	}
 	claim("kept", logpb.Claim_CAUSE_CREATED)
 	if days > 0 {
-		now, current, table.header.NoticeOwed = now.AddDate(0, 0, days), history, false
-		apply(FenceHistory(table, table.header.Era, now.UnixMicro(), current))
+		now, current, table.header.NoticeOwed = now.AddDate(0, 0, days), lineage, false
+		apply(FenceLineage(table, table.header.Era, now.UnixMicro(), current))
 	}
 	return claim, table
 }
@@ -80,7 +80,7 @@ func TestASecondRestoreOfOneCopyOutranksTheFirst(t *testing.T) {
 func TestOnlyAnEraOnEmptyDisksIsFounded(t *testing.T) {
 	_, table := copyOfALog(t, true, 2, 1)
 	founded := table.Header().Founded
-	if err := table.Apply(FenceHistory(table, table.Header().Era+1, 0, 3)); err != nil || !founded || table.Header().Founded {
+	if err := table.Apply(FenceLineage(table, table.Header().Era+1, 0, 3)); err != nil || !founded || table.Header().Founded {
 		t.Errorf("the first era is founded: %v, and the next: %v; %v", founded, table.Header().Founded, err)
 	}
 }

@@ -74,7 +74,7 @@ type Header struct {
 	Era     uint32
 	// Time is the shard's clock in microseconds. It rises with every batch.
 	Time int64
-	// Floor is the epoch above which new rooms start. It rises when a room is deleted, and in each new history.
+	// Floor is the epoch above which new rooms start. It rises when a room is deleted, and in each new lineage.
 	Floor uint64
 	// Founded says that the era began on empty disks.
 	Founded bool
@@ -89,9 +89,9 @@ type Header struct {
 	Draining []Drain
 	// Refused is when a room last could not be made. A batch has it for refusalMemory, and otherwise 0.
 	Refused int64
-	// NoticeOwed says that the app must be told to read its rooms again. It is set from the start of a history until workers have had time to do that.
+	// NoticeOwed says that the app must be told to read its rooms again. It is set from the start of a lineage until workers have had time to do that.
 	NoticeOwed bool
-	// RollCallOwed is set from the start of a history until its leader has heard what the workers run.
+	// RollCallOwed is set from the start of a lineage until its leader has heard what the workers run.
 	RollCallOwed bool
 	// KeptGeneration is meanwhile that of the log which last served. A server that knows only an earlier one has missed a roll call already.
 	KeptGeneration uint32
@@ -116,7 +116,7 @@ func (h Header) Upgraded() bool { return h.Version() >= version.Current }
 // Upgrade commits the shard to this build's version, for good.
 func (h *Header) Upgrade() { h.version = version.Current }
 
-// Generation returns the upper half of the epoch at which new rooms start. It rises with each history.
+// Generation returns the upper half of the epoch at which new rooms start. It rises with each lineage.
 func (h Header) Generation() uint32 { return uint32(h.Floor >> generationShift) }
 
 // Place returns the shard's place among the cluster's shards, which is zero if it has none.

@@ -52,9 +52,9 @@ func (d *desk) take(offer *clusterpb.JobOffer, holder uint64) bool {
 }
 
 func (d *desk) joinAsBot(holder uint64) *deskSession {
-	pass := d.pass(fmt.Sprint("bot", holder))
-	pass.Transport.GatewayDtls, pass.Transport.Job = true, holder
-	return d.join(pass)
+	admission := d.admission(fmt.Sprint("bot", holder))
+	admission.Transport.GatewayDtls, admission.Transport.Job = true, holder
+	return d.join(admission)
 }
 
 // launch has a holder take the one job of the room that is vacant, and join.
@@ -104,7 +104,7 @@ func TestAJobHasOneBotAtATime(t *testing.T) {
 		d.w.Run(2 * time.Second)
 		first := d.launch("notes", 1)
 		expect(t, "a rival takes it", d.take(stale, 2), false)
-		first.live(2 * owner.TetherWindow)
+		first.live(2 * owner.GatewayLossTimeout)
 		d.w.Store.Depose(time.Minute)
 		d.w.Run(time.Minute + time.Second)
 		expect(t, "offers after an outage", len(d.look("notes", agents.ForRoom)), 0)
@@ -128,13 +128,13 @@ func TestABotOutlastsAFrozenGatewayButNotItsOwnSilence(t *testing.T) {
 		d.host()
 		d.dispatch(dispatchOf("notes"))
 		bot := d.launch("notes", 1)
-		d.w.Run(owner.TetherWindow - 2*time.Second)
+		d.w.Run(owner.GatewayLossTimeout - 2*time.Second)
 		expect(t, "offers while its gateway says nothing", len(d.look("notes", agents.ForRoom)), 0)
 		bot.live(time.Second)
 		bot.vouch(true)
 		d.w.Run(silenceOfBots - time.Second)
 		d.launch("notes", 2)
-		d.w.Run(owner.TetherWindow + 2*time.Second)
+		d.w.Run(owner.GatewayLossTimeout + 2*time.Second)
 		expect(t, "offers once its gateway has been frozen for long", len(d.look("notes", agents.ForRoom)), 1)
 	})
 }
@@ -144,7 +144,7 @@ func TestOnlyABotThatWasLostIsReplaced(t *testing.T) {
 		d.host()
 		d.dispatch(dispatchOf("notes"))
 		d.launch("notes", 1).hangUp()
-		d.w.Run(owner.TetherWindow + 3*time.Second)
+		d.w.Run(owner.GatewayLossTimeout + 3*time.Second)
 		expect(t, "the job once its bot has timed out", d.jobStates(), "[waiting]")
 		d.launch("notes", 2).submit(changeOf(`leave {}`))
 		d.w.Run(silenceOfBots)
@@ -162,7 +162,7 @@ func TestOnlyABotThatWasLostIsReplaced(t *testing.T) {
 		d.take(d.look("once", agents.ForRoom)[0], 3) // Its gateway dies before the assignment.
 		d.w.Run(silenceOfBots)
 		d.launch("once", 4).hangUp()
-		d.w.Run(owner.TetherWindow + 3*time.Second)
+		d.w.Run(owner.GatewayLossTimeout + 3*time.Second)
 		expect(t, "a job that is never restarted", d.jobStates(), "[finished failed]")
 	})
 }
@@ -186,13 +186,13 @@ func TestAJobWhoseBotsNeverJoinFails(t *testing.T) {
 
 func TestABotTakesNoSeatAndKeepsNoMeetingGoing(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ada := d.join(d.pass("ada"))
+		ada := d.join(d.admission("ada"))
 		d.admin(`policy {locked: true max_participants: 1}`)
 		d.dispatch(dispatchOf("notes"))
 		bot := d.launch("notes", 1)
 		expect(t, "the bot gets into a locked room that is full", bot.attached != nil, true)
 		d.admin(`policy {locked: false max_participants: 2}`)
-		bob := d.join(d.pass("bob"))
+		bob := d.join(d.admission("bob"))
 		expect(t, "a second person gets in", bob.attached != nil, true)
 		ada.submit(changeOf(`leave {}`))
 		bob.submit(changeOf(`leave {}`))
@@ -225,9 +225,9 @@ func TestAMeetingTakesItsFirstDispatchesOnce(t *testing.T) {
 func TestEachPublisherGetsABot(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		speak := func(identity string) *deskSession {
-			pass := d.pass(identity)
-			pass.Transport.OpusPayloadType = 111
-			s := d.join(pass)
+			admission := d.admission(identity)
+			admission.Transport.OpusPayloadType = 111
+			s := d.join(admission)
 			s.ask(`publish {source: SOURCE_MICROPHONE codec: CODEC_OPUS mid: "0" layers {}}`)
 			return s
 		}
@@ -292,7 +292,7 @@ func TestRandomSchedulesOfBots(t *testing.T) {
 				present = append(present, job)
 			}
 		}
-		d.w.Run(2 * owner.TetherWindow)
+		d.w.Run(2 * owner.GatewayLossTimeout)
 		for i, name := range names {
 			expect(t, fmt.Sprint("seed ", seed, ": a new bot gets in"), d.launch(name, uint64(1000+i)).attached != nil, true)
 		}

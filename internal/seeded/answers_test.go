@@ -16,7 +16,7 @@ import (
 // firstTry is a call as a gateway passes it on once it has found the room.
 func (d *desk) firstTry(change string) *clusterpb.Command {
 	return &clusterpb.Command{
-		Id: d.w.random.Uint64(), Change: changeOf(change), Life: d.claim().Epoch, LifeImplied: true,
+		Id: d.w.random.Uint64(), Change: changeOf(change), MeetingId: d.claim().Epoch, MeetingIdImplied: true,
 		Position: d.stored(), FirstTriedUs: d.w.clock().UnixMicro(),
 	}
 }
@@ -24,7 +24,7 @@ func (d *desk) firstTry(change string) *clusterpb.Command {
 // repeat is a later try of a call that was left undecided, at the gateway that had the first.
 func (d *desk) repeat(first *clusterpb.Command) *clusterpb.Command {
 	m := proto.CloneOf(first)
-	m.Life, m.Position, m.Digest, m.Retry = d.claim().Epoch, 0, 1, true
+	m.MeetingId, m.Position, m.Digest, m.Retry = d.claim().Epoch, 0, 1, true
 	return m
 }
 
@@ -46,12 +46,12 @@ func withExpiredToken(join *clusterpb.Attach) *clusterpb.Attach {
 // After the drain, the next meeting starts under the epoch that the calls name.
 func TestACallFromBetweenMeetingsStaysOutOfTheNext(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("ada"))
+		d.join(d.admission("ada"))
 		d.admin(`end {}`)
 		d.move((*Worker).Drain)
 		answered, delayed, undecided := d.firstTry(`end {}`), d.firstTry(`end {}`), d.firstTry(`end {}`)
 		expect(t, "the answer between meetings", d.command(answered).GetRejected().GetCode(), notFound)
-		bob := d.join(d.pass("bob"))
+		bob := d.join(d.admission("bob"))
 		expect(t, "a late copy of the call that was answered", d.command(answered).GetRejected().GetCode(), notFound)
 		expect(t, "a call that was held up", d.command(delayed).GetRejected().GetCode(), notFound)
 		d.w.Run(owner.SnapshotInterval + time.Second)
@@ -63,21 +63,21 @@ func TestACallFromBetweenMeetingsStaysOutOfTheNext(t *testing.T) {
 }
 
 // Until the cluster's upgrade is finished, a gateway names a repeat's meeting by its directory, which may be stale.
-func TestTheTimeOfAFirstTryCountsForMoreThanAStaleLife(t *testing.T) {
+func TestTheTimeOfAFirstTryCountsForMoreThanAStaleMeetingID(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("ada"))
+		d.join(d.admission("ada"))
 		d.admin(`end {}`)
 		stale := d.claim().Epoch
-		d.join(d.pass("eve"))
+		d.join(d.admission("eve"))
 		removal := d.repeat(d.firstTry(`leave {}`))
-		removal.Identity, removal.Life = "eve", stale
+		removal.Identity, removal.MeetingId = "eve", stale
 		expect(t, "who is removed", d.command(removal).GetLeft().GetIdentity(), "eve")
 	})
 }
 
 func TestAKeysNotFoundHoldsAtAnotherGateway(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("ada"))
+		d.join(d.admission("ada"))
 		d.admin(`end {}`)
 		try := func() *signalpb.Event {
 			m := d.firstTry(`end {}`)
@@ -87,7 +87,7 @@ func TestAKeysNotFoundHoldsAtAnotherGateway(t *testing.T) {
 		first := try()
 		expect(t, "the answer between meetings", first.GetRejected().GetCode(), notFound)
 		d.w.Run(5 * time.Minute)
-		d.join(d.pass("bob"))
+		d.join(d.admission("bob"))
 		expect(t, "the repeat gets the first answer", proto.Equal(try(), first), true)
 	})
 }
@@ -95,13 +95,13 @@ func TestAKeysNotFoundHoldsAtAnotherGateway(t *testing.T) {
 func TestAReadmitLiftsARemovalFromBeforeItInAnyMeeting(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		remove := func() {
-			d.join(d.pass("eve"))
+			d.join(d.admission("eve"))
 			d.command(&clusterpb.Command{Identity: "eve", Change: changeOf(`leave {}`)})
 		}
 		remove()
 		d.admin(`end {}`)
 		racing, late := d.firstTry(`readmit {identity: "eve"}`), d.firstTry(`readmit {identity: "eve"}`)
-		d.join(d.pass("host"))
+		d.join(d.admission("host"))
 		expect(t, "who is readmitted as the next meeting starts", d.command(racing).GetReadmitted().GetIdentity(), "eve")
 		remove()
 		expect(t, "a readmit from before her second removal", d.command(late).GetRejected().GetCode(), notFound)
@@ -118,7 +118,7 @@ func TestAReplacedOwnerGivesNoFinalAnswer(t *testing.T) {
 		join := d.asking("ada")
 		join.Room, join.Epoch, join.Admission.Retry = d.room, old.Epoch, false
 		ada := d.send(old, &clusterpb.ToWorker{StoreAvailable: true, Kind: &clusterpb.ToWorker_Attach{Attach: join}})
-		command := &clusterpb.Command{Room: d.room, Epoch: old.Epoch, Id: 1, Retry: true, Life: 1, Change: changeOf(`end {}`)}
+		command := &clusterpb.Command{Room: d.room, Epoch: old.Epoch, Id: 1, Retry: true, MeetingId: 1, Change: changeOf(`end {}`)}
 		call := d.send(old, &clusterpb.ToWorker{StoreAvailable: true, Kind: &clusterpb.ToWorker_Command{Command: command}})
 		d.w.Run(time.Second)
 		if ada.closed != nil && ada.closed.RetryAfterMs == 0 || call.outcome != nil {
@@ -143,7 +143,7 @@ func TestNoCopyOfAJoinGetsInAfterItsRefusal(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			atDesk(t, func(d *desk) {
-				d.join(d.pass("host"))
+				d.join(d.admission("host"))
 				join := d.asking("ada")
 				expect(t, "the repeat is refused", refuse(d, join).closed != nil, true)
 				d.move((*Worker).Kill)
@@ -180,17 +180,17 @@ func TestAFloodOfRefusedJoinsCostsTheLogLittleAndHoldsNobodyUp(t *testing.T) {
 
 func TestAFloodOfCallsDoesNotKeepTheNextMeetingFromStarting(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("ada"))
+		d.join(d.admission("ada"))
 		d.admin(`end {}`)
 		began := d.w.Now
 		for at := time.Duration(0); at < 2*time.Second; at += ms / 2 {
 			d.w.after(at, nil, func() {
 				m := d.firstTry(`end {}`)
-				m.Room, m.Epoch, m.Life = d.room, d.claim().Epoch, 1
+				m.Room, m.Epoch, m.MeetingId = d.room, d.claim().Epoch, 1
 				d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Command{Command: m}})
 			})
 		}
-		d.join(d.pass("bob"))
+		d.join(d.admission("bob"))
 		if d.w.Now-began > 500*ms {
 			t.Errorf("the join took %v", d.w.Now-began)
 		}
@@ -200,7 +200,7 @@ func TestAFloodOfCallsDoesNotKeepTheNextMeetingFromStarting(t *testing.T) {
 // Her phone needs no admission, and asked first, so nothing but this refusal keeps the guest's join out.
 func TestAGuestWhoseIdentityJoinsElsewhereGetsOneAnswer(t *testing.T) {
 	waiting := func(d *desk) (phone, guest *clusterpb.Attach, held *deskSession) {
-		d.join(d.pass("host"))
+		d.join(d.admission("host"))
 		phone = d.asking("dee")
 		d.w.Run(time.Second)
 		guest = d.asking("dee")
@@ -229,9 +229,9 @@ func TestAGuestWhoseIdentityJoinsElsewhereGetsOneAnswer(t *testing.T) {
 }
 
 // The copy starts her time to come back afresh, though her client has read nothing since it joined.
-func TestALateCopyOfAJoinKeepsTheHistoryWithTheStay(t *testing.T) {
+func TestALateCopyOfAJoinKeepsTheHistoryWithTheSession(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("host"))
+		d.join(d.admission("host"))
 		join := d.asking("ada")
 		join.Admission.TakesMissed = true
 		ada := d.arrive(join)

@@ -35,7 +35,7 @@ func (v *venue) order(identity, change string) *order {
 	id := uint64(len(v.orders) + 1)
 	v.w.tell("the app's call %d asks for {%s} %s", id, change, identity)
 	o := &order{epoch: v.meeting.id}
-	o.command = &clusterpb.Command{Room: v.name, Id: id, LifeImplied: true, Identity: identity, Change: changeOf(change)}
+	o.command = &clusterpb.Command{Room: v.name, Id: id, MeetingIdImplied: true, Identity: identity, Change: changeOf(change)}
 	v.locate(o.command)
 	v.orders = append(v.orders, o)
 	return o
@@ -43,7 +43,7 @@ func (v *venue) order(identity, change string) *order {
 
 // locate fills in what a gateway learns when it finds the room for a call's first try.
 func (v *venue) locate(m *clusterpb.Command) {
-	m.Life, m.Position, m.FirstTriedUs = v.claim().Epoch, v.w.Store.table.Room(v.name).End, v.w.clock().UnixMicro()
+	m.MeetingId, m.Position, m.FirstTriedUs = v.claim().Epoch, v.w.Store.table.Room(v.name).End, v.w.clock().UnixMicro()
 	m.ClockSkewUs = v.w.skewOf(v.w.Gateways[0])
 }
 

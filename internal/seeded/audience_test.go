@@ -20,12 +20,12 @@ func TestACrowdsNewsMayWaitExceptOnItsWayToTheActor(t *testing.T) {
 			s.ask(`message {}`)
 			return d.w.Seen["messages that may wait"] - before
 		}
-		ada := d.join(d.pass("ada"))
+		ada := d.join(d.admission("ada"))
 		clear(d.links) // The others come through another gateway.
-		d.join(d.pass("bob"))
+		d.join(d.admission("bob"))
 		expect(t, "gateways whose copy may wait in a small room", waitsFor(ada), 0)
 		for i := range owner.Crowd {
-			d.join(d.pass(fmt.Sprint(i)))
+			d.join(d.admission(fmt.Sprint(i)))
 		}
 		expect(t, "the same in a crowd", waitsFor(ada), 1)
 	})
@@ -35,7 +35,7 @@ func TestAMissedEventCrossesALinkOnceForABatchOfResumes(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		var all []*deskSession
 		for i := range 2*owner.SessionsPerStep - 12 {
-			all = append(all, d.join(d.pass(fmt.Sprint(i))))
+			all = append(all, d.join(d.admission(fmt.Sprint(i))))
 		}
 		d.w.Run(second)
 		for _, s := range all[1:] {
@@ -69,9 +69,9 @@ func TestAMissedEventCrossesALinkOnceForABatchOfResumes(t *testing.T) {
 func TestARosterCrossesALinkOnceForARushOfJoins(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		join := func(i int, rosterCopy uint64) *deskSession {
-			pass := d.pass(fmt.Sprint(i))
-			pass.Participant.Attributes = map[string]string{"profile": strings.Repeat("x", 1000)}
-			return d.attach(&clusterpb.Attach{Secret: fmt.Appendf(nil, "%32d", i), Admission: pass, Subscription: rosterCopy})
+			admission := d.admission(fmt.Sprint(i))
+			admission.Participant.Attributes = map[string]string{"profile": strings.Repeat("x", 1000)}
+			return d.attach(&clusterpb.Attach{Secret: fmt.Appendf(nil, "%32d", i), Admission: admission, Subscription: rosterCopy})
 		}
 		const people = 200
 		first := join(0, 1)

@@ -13,7 +13,7 @@ import (
 
 func TestJoinsAndCommandsAddNothingToAFullBacklog(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ada := d.join(d.pass("ada"))
+		ada := d.join(d.admission("ada"))
 		o := d.slowDown(0)
 		d.owner().shards.served.stall(150 * ms)
 		for range 300 {
@@ -22,10 +22,10 @@ func TestJoinsAndCommandsAddNothingToAFullBacklog(t *testing.T) {
 		d.w.Until(func() bool { return o.Status().Backlogged })
 		last := o.Status().Log.Last()
 		ask := func(identity string, retry bool) (join, command *deskSession) {
-			pass := d.pass(identity)
-			pass.Retry = retry
+			admission := d.admission(identity)
+			admission.Retry = retry
 			m := &clusterpb.Command{Room: d.room, Epoch: o.Epoch(), Id: d.w.random.Uint64(), Retry: retry, Change: changeOf(`metadata {value: "x"}`)}
-			return d.sendJoin(pass), d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Command{Command: m}})
+			return d.sendJoin(admission), d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Command{Command: m}})
 		}
 		join, command := ask("bob", false)
 		repeatedJoin, repeatedCommand := ask("eve", true)

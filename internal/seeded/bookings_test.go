@@ -190,12 +190,12 @@ func (b *booking) start() {
 
 // visit has a moderator or a stranger join, and leave again.
 func (b *booking) visit() {
-	pass := b.pass(fmt.Sprint("visitor at ", b.w.Now))
-	pass.Grants.Moderate = b.w.chance(0.4)
+	admission := b.admission(fmt.Sprint("visitor at ", b.w.Now))
+	admission.Grants.Moderate = b.w.chance(0.4)
 	locked := b.meeting == nil && b.settings().locked || b.meeting != nil && b.meeting.locked
-	s := b.join(pass)
+	s := b.join(admission)
 	b.w.tell("a visitor gets in: %v", s.attached != nil)
-	b.w.Require(s.attached != nil == (pass.Grants.Moderate || !locked), "P1", "the lock should be %v, and a join gets {%v}", locked, s.closed)
+	b.w.Require(s.attached != nil == (admission.Grants.Moderate || !locked), "P1", "the lock should be %v, and a join gets {%v}", locked, s.closed)
 	if s.attached != nil {
 		b.start()
 		b.meeting.visited = true

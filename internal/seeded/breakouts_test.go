@@ -17,7 +17,7 @@ import (
 
 // follower is the token of somebody whose client follows moves.
 func (d *desk) follower(identity string) *clusterpb.Admission {
-	admission := d.pass(identity)
+	admission := d.admission(identity)
 	admission.Transport.FollowsMoves = true
 	return admission
 }
@@ -27,11 +27,11 @@ func (d *desk) next(name string) *desk {
 	return &desk{w: d.w, room: name, links: map[*Worker]*simConn{}}
 }
 
-// byPass is what a gateway makes of a join with a pass from a room.
-func (d *desk) byPass(pass *logpb.Pass, from *desk) *clusterpb.Admission {
-	pass = proto.CloneOf(pass)
-	pass.From, pass.To = from.room, d.room
-	admission := joining.AdmissionBy(pass)
+// byTransferToken is what a gateway makes of a join with a transfer token from a room.
+func (d *desk) byTransferToken(transferToken *logpb.TransferToken, from *desk) *clusterpb.Admission {
+	transferToken = proto.CloneOf(transferToken)
+	transferToken.From, transferToken.To = from.room, d.room
+	admission := joining.AdmissionBy(transferToken)
 	admission.Transport = d.follower("").Transport
 	return admission
 }
@@ -40,7 +40,7 @@ func (d *desk) byPass(pass *logpb.Pass, from *desk) *clusterpb.Admission {
 func (s *deskSession) sendTo(to *desk) *deskSession {
 	s.d.admin(fmt.Sprintf(`move{to:%q identities:"ada"}`, to.room))
 	s.d.w.Run(50 * ms)
-	return to.join(to.byPass(s.moved, s.d))
+	return to.join(to.byTransferToken(s.moved, s.d))
 }
 
 func (s *deskSession) shown() *signalpb.Participant {
@@ -56,7 +56,7 @@ func TestAMoveIsSafeToRepeat(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		unseen := d.follower("bot")
 		unseen.Grants = &signalpb.Grants{Hidden: true}
-		ada, old, bot := d.join(d.follower("ada")), d.join(d.pass("old")), d.join(unseen)
+		ada, old, bot := d.join(d.follower("ada")), d.join(d.admission("old")), d.join(unseen)
 		move := func(id uint64, who string) string {
 			r := d.command(&clusterpb.Command{Id: id, Change: changeOf(`move{to:"b" ` + who + `}`)}).GetMoveResult()
 			d.w.Run(50 * ms)
@@ -72,13 +72,13 @@ func TestAMoveIsSafeToRepeat(t *testing.T) {
 	})
 }
 
-func TestAPassWaitsThroughHandoffsAndTheMeetingsEnd(t *testing.T) {
+func TestATransferTokenWaitsThroughHandoffsAndTheMeetingsEnd(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		ada := d.join(d.follower("ada"))
 		ada.hangUp()
 		d.admin(`move{to:"b" everybody:true}`)
 		d.admin(`end{}`)
-		d.w.Run(joining.PassMemory - 30*second)
+		d.w.Run(joining.TransferTokenMemory - 30*second)
 		if d.claim() == nil {
 			t.Fatal("the log has gone")
 		}
@@ -100,7 +100,7 @@ func TestARepeatedJoinHearsOfAMove(t *testing.T) {
 	})
 }
 
-func TestARemovalTakesBackAPassThatIsStillWaiting(t *testing.T) {
+func TestARemovalTakesBackATransferTokenThatIsStillWaiting(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		ada := d.join(d.follower("ada"))
 		ada.hangUp()
@@ -128,10 +128,10 @@ func TestAMoveLosesNobodyWheneverItsOwnerDies(t *testing.T) {
 	}
 }
 
-func TestAPassOpensADoorButLiftsNoRemovalOrCap(t *testing.T) {
+func TestATransferTokenOpensADoorButLiftsNoRemovalOrCap(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		b := a.next("b")
-		b.join(b.pass("bob"))
+		b.join(b.admission("bob"))
 		b.admin(`policy{locked:true waiting_room:true max_participants:1}`)
 		ada := a.join(a.follower("ada"))
 		expect(t, "those whom a full room refuses", a.moveAll("b").GetRefused(), 1)
@@ -140,7 +140,7 @@ func TestAPassOpensADoorButLiftsNoRemovalOrCap(t *testing.T) {
 		b.admin(`policy{max_participants:0}`)
 		expect(t, "she is past the lock", ada.sendTo(b).attached != nil, true)
 		b.command(&clusterpb.Command{Identity: "ada", Change: changeOf(`leave{}`)})
-		expect(t, "her pass after a removal", b.join(b.byPass(ada.moved, a)).closed.GetCode(), signalpb.Error_CODE_FORBIDDEN)
+		expect(t, "her pass after a removal", b.join(b.byTransferToken(ada.moved, a)).closed.GetCode(), signalpb.Error_CODE_FORBIDDEN)
 	})
 }
 
@@ -160,7 +160,7 @@ func TestDecisionsGoAlongWithAMove(t *testing.T) {
 			expect(t, "she may change "+key, ada.ask(fmt.Sprintf(`attributes{values{key:%q value:"x"}}`, key)) == 0, own)
 		}
 		decide(b, `grants{camera:false}`)
-		ada = b.join(b.byPass(first.moved, a))
+		ada = b.join(b.byTransferToken(first.moved, a))
 		may := func(s *deskSession) string {
 			return fmt.Sprint(room.MayPublish(s.attached.Grants, signalpb.Source_SOURCE_MICROPHONE), room.MayPublish(s.attached.Grants, signalpb.Source_SOURCE_CAMERA))
 		}
@@ -170,14 +170,14 @@ func TestDecisionsGoAlongWithAMove(t *testing.T) {
 	})
 }
 
-func TestAnOldPassContinuesOnlyItsOwnStay(t *testing.T) {
+func TestAnOldTransferTokenContinuesOnlyItsOwnSession(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		b, token := a.next("b"), a.follower("ada")
 		token.Grants.Moderate = true
 		first := a.join(token)
-		rejoin := func(stay *deskSession) signalpb.Error_Code {
-			again := b.byPass(first.moved, a)
-			again.Previous = &signalpb.PreviousStay{Life: stay.attached.Life, Participant: stay.attached.Participant}
+		rejoin := func(session *deskSession) signalpb.Error_Code {
+			again := b.byTransferToken(first.moved, a)
+			again.Previous = &signalpb.PreviousStay{Life: session.attached.Life, Participant: session.attached.Participant}
 			return b.join(again).closed.GetCode()
 		}
 		expect(t, "its own", rejoin(first.sendTo(b)), 0)
@@ -206,7 +206,7 @@ func TestAHiddenViewerCanBeShown(t *testing.T) {
 			token.Grants = &signalpb.Grants{Subscribe: true, Hidden: true}
 			return d.join(token)
 		}
-		token := d.pass("host")
+		token := d.admission("host")
 		token.Grants.Moderate = true
 		host, ada := d.join(token), hidden()
 		promote := fmt.Sprintf(`grants{participant:%d hidden:false publish:true}`, ada.attached.Participant)
@@ -215,12 +215,12 @@ func TestAHiddenViewerCanBeShown(t *testing.T) {
 		ada.ask(`message{topic:"hand"}`)
 		expect(t, "after she has written", host.ask(promote), 0)
 		d.move((*Worker).Kill)
-		expect(t, "she may publish", d.join(d.byPass(ada.moved, d)).shown().GetGrants().GetPublish(), true)
+		expect(t, "she may publish", d.join(d.byTransferToken(ada.moved, d)).shown().GetGrants().GetPublish(), true)
 		reloaded := hidden()
 		expect(t, "and after a reload", reloaded.shown().GetGrants().GetPublish(), true)
 		d.command(&clusterpb.Command{Identity: "ada", Change: changeOf(`grants{hidden:true}`)})
-		expect(t, "her first pass once she is hidden again", d.join(d.byPass(ada.moved, d)).closed.GetReplaced(), true)
-		again := d.join(d.byPass(reloaded.moved, d)).attached.Grants
+		expect(t, "her first pass once she is hidden again", d.join(d.byTransferToken(ada.moved, d)).closed.GetReplaced(), true)
+		again := d.join(d.byTransferToken(reloaded.moved, d)).attached.Grants
 		expect(t, "her second", again.Hidden && !again.Publish, true)
 	})
 }

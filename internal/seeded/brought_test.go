@@ -56,7 +56,7 @@ func TestABreakoutRevivesNoMuteThatTheClassHasEnded(t *testing.T) {
 	})
 }
 
-func TestAPassStaysSmallAfterManyLongKeysWereDeleted(t *testing.T) {
+func TestATransferTokenStaysSmallAfterManyLongKeysWereDeleted(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		ada, key := a.join(a.follower("ada")), ""
 		for i := range 64 {
@@ -65,7 +65,7 @@ func TestAPassStaysSmallAfterManyLongKeysWereDeleted(t *testing.T) {
 		}
 		ada.sendTo(a.next("b"))
 		expect(t, "her pass is under 16 KiB", proto.Size(ada.moved) < 16<<10, true)
-		expect(t, "it has the last deletion", ada.moved.Decided.Rulings[key] != nil, true)
+		expect(t, "it has the last deletion", ada.moved.Decided.AttributeOverrides[key] != nil, true)
 	})
 }
 
@@ -73,7 +73,7 @@ func TestAPassStaysSmallAfterManyLongKeysWereDeleted(t *testing.T) {
 func (d *desk) revisitBreakout(changes ...string) *deskSession {
 	b, token := d.next("b"), d.follower("ada")
 	ada := d.join(token)
-	b.join(b.pass("host"))
+	b.join(b.admission("host"))
 	for _, change := range changes {
 		d.about("ada", change)
 	}
@@ -123,28 +123,28 @@ func TestSomebodyWhoIsRemovedBeforeSheHearsOfHerMoveIsToldSo(t *testing.T) {
 	})
 }
 
-func TestARejoinByAPassBringsBackNoAttributeOfAReplacedToken(t *testing.T) {
+func TestARejoinByATransferTokenBringsBackNoAttributeOfAReplacedToken(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		b, token := a.next("b"), a.signed("ada", "role", "teacher")
 		token.Transport.FollowsMoves = true
 		first := a.join(token)
-		stay := first.sendTo(b).stay()
-		byToken, byPass := b.signed("ada", "role", "pupil"), b.byPass(first.moved, a)
-		byToken.Previous = stay
-		byPass.Previous = b.join(byToken).stay()
-		expect(t, "her role", b.join(byPass).shown().GetAttributes()["role"], "pupil")
+		session := first.sendTo(b).session()
+		byToken, byTransferToken := b.signed("ada", "role", "pupil"), b.byTransferToken(first.moved, a)
+		byToken.Previous = session
+		byTransferToken.Previous = b.join(byToken).session()
+		expect(t, "her role", b.join(byTransferToken).shown().GetAttributes()["role"], "pupil")
 	})
 }
 
-func TestAPassBringsBackNoAttributeThatWasDeletedAfterItsMove(t *testing.T) {
+func TestATransferTokenBringsBackNoAttributeThatWasDeletedAfterItsMove(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		b, first := a.next("b"), a.join(a.follower("ada"))
 		first.ask(`attributes{values{key:"hand" value:"up"}}`)
 		first.sendTo(b)
 		b.about("ada", `attributes{values{key:"hand" value:""}}`)
-		ada := b.join(b.byPass(first.moved, a))
+		ada := b.join(b.byTransferToken(first.moved, a))
 		expect(t, "her attributes", fmt.Sprint(ada.shown().GetAttributes()), "map[]")
-		ada = ada.rejoinShowing(first, a.pass("ada").Grants)
+		ada = ada.rejoinShowing(first, a.admission("ada").Grants)
 		expect(t, "those after a rejoin", fmt.Sprint(ada.shown().GetAttributes()), "map[]")
 	})
 }
@@ -174,7 +174,7 @@ func TestAnOldDeletionErasesNoAttributeOfHerOwnAtARejoin(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		b := a.next("b")
 		first := a.raiseHandThatWasLoweredIn(b)
-		ada := first.sendTo(b).rejoinShowing(first, a.pass("ada").Grants)
+		ada := first.sendTo(b).rejoinShowing(first, a.admission("ada").Grants)
 		expect(t, "her attributes", fmt.Sprint(ada.shown().GetAttributes()), "map[hand:up]")
 	})
 }

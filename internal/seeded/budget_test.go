@@ -23,11 +23,11 @@ func messageOf(size int) *signalpb.Change {
 
 func TestAChattyRoomIsRefusedTheExcessAndGoesOn(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		quiet := d.join(d.pass("quiet"))
+		quiet := d.join(d.admission("quiet"))
 		epoch := d.claim().Epoch
 		var loud []*deskSession
 		for i := range 5 {
-			loud = append(loud, d.join(d.pass(fmt.Sprint(i))))
+			loud = append(loud, d.join(d.admission(fmt.Sprint(i))))
 		}
 		for _, s := range loud {
 			d.w.every(time.Second/11, nil, func() { s.submit(messageOf(room.MaxMessage)) })
@@ -78,10 +78,10 @@ func TestARoomWhoseLogIsFullHeals(t *testing.T) {
 				position++
 			}
 		}
-		epoch := batch.PutClaim(d.room, &logpb.Claim{Owner: owner, Cause: logpb.Claim_CAUSE_RELEASED, History: s.history}).Epoch
+		epoch := batch.PutClaim(d.room, &logpb.Claim{Owner: owner, Cause: logpb.Claim_CAUSE_RELEASED, Lineage: s.lineage}).Epoch
 		s.commit(batch.Batch())
 
-		expect(t, "somebody gets in", d.join(d.pass("ada")).attached != nil, true)
+		expect(t, "somebody gets in", d.join(d.admission("ada")).attached != nil, true)
 		// An append in the same commit as the snapshot still finds the log full.
 		expect(t, "it moves once at most", d.claim().Epoch-epoch <= 1, true)
 		if size := len(mustMarshal(d.log())); size > roomlog.MaxRoomSize*3/4 {
@@ -92,7 +92,7 @@ func TestARoomWhoseLogIsFullHeals(t *testing.T) {
 
 func TestARoomThatKeepsMovingHasItsHistoryTrimmed(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ada := d.join(d.pass("ada"))
+		ada := d.join(d.admission("ada"))
 		for range 7 {
 			ada.ask(`message {}`)
 			d.w.Run(16 * time.Second)
@@ -107,7 +107,7 @@ func TestARoomThatKeepsMovingHasItsHistoryTrimmed(t *testing.T) {
 
 func TestTheAdmissionQueueIsBoundedAndDropsJoinsThatWereGivenUp(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("ada"))
+		d.join(d.admission("ada"))
 		var retries []*deskSession
 		for range 2 * worker.MaxQueuedJoins {
 			attach := &clusterpb.Attach{Room: d.room, Epoch: d.claim().Epoch, Admission: &clusterpb.Admission{Retry: true}}
@@ -124,7 +124,7 @@ func TestTheAdmissionQueueIsBoundedAndDropsJoinsThatWereGivenUp(t *testing.T) {
 			s.hangUp()
 		}
 		asked := d.w.Now
-		d.join(d.pass("bob"))
+		d.join(d.admission("bob"))
 		if d.w.Now-asked > 200*ms {
 			t.Errorf("a live join takes %v", d.w.Now-asked)
 		}
@@ -133,7 +133,7 @@ func TestTheAdmissionQueueIsBoundedAndDropsJoinsThatWereGivenUp(t *testing.T) {
 
 func TestANewOwnerBringsNoNewBurst(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		away, sender := d.join(d.pass("away")), d.join(d.pass("sender"))
+		away, sender := d.join(d.admission("away")), d.join(d.admission("sender"))
 		away.hangUp()
 		passed := 0
 		for range 3 {

@@ -17,7 +17,7 @@ import (
 )
 
 // caller is a client of a venue. It follows docs/protocol.md through waiting rooms, rejoins and ends, and
-// holds what it is told to the committed log. It does not end a stay whose meeting has changed, as ours
+// holds what it is told to the committed log. It does not end a session whose meeting has changed, as ours
 // do, since released clients cannot.
 type caller struct {
 	process
@@ -48,7 +48,7 @@ type caller struct {
 	meetingID, mark uint64
 	// participation is nil until it is attached.
 	participation *participation
-	// last is its stay before that, if it was told to join again.
+	// last is its session before that, if it was told to join again.
 	last      *participation
 	position  uint64
 	counter   uint64
@@ -70,7 +70,7 @@ func (v *venue) place(c *caller) *caller {
 	return c
 }
 
-// begin takes a fresh secret, and a token. Of the last join it keeps the stay that it was to continue.
+// begin takes a fresh secret, and a token. Of the last join it keeps the session that it was to continue.
 func (c *caller) begin(last *askedJoin) {
 	w := c.v.w
 	c.secret = binary.BigEndian.AppendUint64(make([]byte, room.SecretSize-8), w.random.Uint64())
@@ -118,9 +118,9 @@ func (c *caller) hello() *signalpb.ClientMessage {
 		c.join.at = w.Now
 	}
 	issued, expires := w.tokenTime(c.join.token.issued), w.tokenTime(c.join.token.expires)
-	pass := fmt.Sprintf("grants {message: true wait: %v hidden: %v} issued_us: %d expires_us: %d", c.guest, c.hidden, issued, expires)
+	admission := fmt.Sprintf("grants {message: true wait: %v hidden: %v} issued_us: %d expires_us: %d", c.guest, c.hidden, issued, expires)
 	join := &signalpb.Join{
-		Token: pass, Secret: c.secret, Retry: c.sent, Life: c.meetingID,
+		Token: admission, Secret: c.secret, Retry: c.sent, Life: c.meetingID,
 		Transport: &signalpb.Transport{Fingerprint: make([]byte, 32)},
 	}
 	if c.join.previousMeeting != 0 {
@@ -290,7 +290,7 @@ func (c *caller) toldToUpgrade(why *signalpb.Error) bool {
 	return c.released && strings.HasSuffix(why.Message, "upgrade it")
 }
 
-// sleptThroughItsLoss reports that a caller is rightly told that its stay is lost. The log must lack that stay,
+// sleptThroughItsLoss reports that a caller is rightly told that its session is lost. The log must lack that session,
 // and the caller must have had no attached connection when the log went back: it was away, or was joining again.
 func (c *caller) sleptThroughItsLoss(why *signalpb.Error) bool {
 	s := cmp.Or(c.participation, c.join.previous)
@@ -304,7 +304,7 @@ func (c *caller) sleptThroughItsLoss(why *signalpb.Error) bool {
 	return !slices.ContainsFunc(slices.Collect(maps.Values(c.v.participations)), func(kept *participation) bool { return kept.askedJoin == s.askedJoin })
 }
 
-// rejoin names the last stay that the client was told of, or its wait as a guest.
+// rejoin names the last session that the client was told of, or its wait as a guest.
 func (c *caller) rejoin() {
 	last := *c.join
 	c.invited = c.dialled

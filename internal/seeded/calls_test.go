@@ -18,7 +18,7 @@ func (s *deskSession) sendDTLS(m *clusterpb.Dtls) {
 
 func TestAMessageReachesEachOfItsRecipientsAndNobodyElse(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ada, bob, cy, di, eve := d.joinTethered("ada"), d.join(d.pass("bob")), d.join(d.pass("cy")), d.join(d.pass("di")), d.join(d.pass("eve"))
+		ada, bob, cy, di, eve := d.joinWithGatewayDTLS("ada"), d.join(d.admission("bob")), d.join(d.admission("cy")), d.join(d.admission("di")), d.join(d.admission("eve"))
 		const several = `message{topic:"%s" to_identities:["di", "ada", "nobody", "cy", "bob", "cy"]}`
 		cy.hangUp()
 		di.hangUp()
@@ -33,7 +33,7 @@ func TestAMessageReachesEachOfItsRecipientsAndNobodyElse(t *testing.T) {
 
 func TestALossyMessageForSeveralCountsOnce(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ada, bob, cy, di := d.join(d.pass("ada")), d.join(d.pass("bob")), d.join(d.pass("cy")), d.join(d.pass("di"))
+		ada, bob, cy, di := d.join(d.admission("ada")), d.join(d.admission("bob")), d.join(d.admission("cy")), d.join(d.admission("di"))
 		for range room.LossyBurst {
 			ada.sendLossy(&signalpb.LossyMessage{To: 99, AlsoTo: []uint32{cy.attached.Participant, bob.attached.Participant, cy.attached.Participant}})
 		}
@@ -45,7 +45,7 @@ func TestALossyMessageForSeveralCountsOnce(t *testing.T) {
 
 func TestAGatewayThatHasLostACallChangesNothing(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		first, bob := d.joinTethered("ada"), d.join(d.pass("bob"))
+		first, bob := d.joinWithGatewayDTLS("ada"), d.join(d.admission("bob"))
 		first.ask(`message{topic:"a"}`)
 		next := first.resume()
 		next.sendDTLS(&clusterpb.Dtls{Kind: &clusterpb.Dtls_Handover{Handover: []byte("question")}})
@@ -74,10 +74,10 @@ func TestATrackIsKeptFromThoseWhomItsPublisherDoesNotList(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		const forbidden = signalpb.Error_CODE_FORBIDDEN
 		viewer := func(identity string, receivesFor uint32) *deskSession {
-			pass := d.pass(identity)
-			pass.Transport.VideoSlots, pass.Transport.Vp8PayloadType = 1, 96
-			pass.Transport.GatewayDtls, pass.Transport.ReceivesFor, pass.Grants.Hidden = receivesFor != 0, receivesFor, receivesFor != 0
-			return d.join(pass)
+			admission := d.admission(identity)
+			admission.Transport.VideoSlots, admission.Transport.Vp8PayloadType = 1, 96
+			admission.Transport.GatewayDtls, admission.Transport.ReceivesFor, admission.Grants.Hidden = receivesFor != 0, receivesFor, receivesFor != 0
+			return d.join(admission)
 		}
 		ada, bob, eve := viewer("ada", 0), viewer("bob", 0), viewer("eve", 0)
 		bobs, eves := viewer("his second", bob.attached.Participant), viewer("her second", eve.attached.Participant)
@@ -108,7 +108,7 @@ func TestAMoveWaitsForTheMoversGatewayButNotForEver(t *testing.T) {
 	for _, c := range []struct{ byAdmin, answers bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			atDesk(t, func(d *desk) {
-				hers, his := d.pass("ada"), d.pass("host")
+				hers, his := d.admission("ada"), d.admission("host")
 				hers.Transport.GatewayDtls, hers.Transport.FollowsMoves = true, true
 				his.Grants.Moderate, his.Grants.MoveTo = true, []string{"group"}
 				ada, host := d.join(hers), d.join(his)

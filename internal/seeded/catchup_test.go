@@ -16,10 +16,10 @@ import (
 
 func TestThoseFarBehindShareOnePacedCopyOfTheHistory(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		sender := d.join(d.pass("sender"))
+		sender := d.join(d.admission("sender"))
 		var away []*deskSession
 		for i := range 40 {
-			away = append(away, d.join(d.pass(fmt.Sprint(i))))
+			away = append(away, d.join(d.admission(fmt.Sprint(i))))
 		}
 		// They lose their connections one after another, while 4 MiB go by.
 		for i := range 256 {
@@ -73,9 +73,9 @@ func TestSomebodyWhoIsPutOutWhileCatchingUpGetsTheRestOfTheFeed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			atDesk(t, func(d *desk) {
-				host := d.pass("bob")
+				host := d.admission("bob")
 				host.Grants.Moderate = true
-				ada, bob := d.join(d.pass("ada")), d.join(host)
+				ada, bob := d.join(d.admission("ada")), d.join(host)
 				from := ada.position
 				for range 40 {
 					bob.submit(messageOf(room.MaxMessage))
@@ -108,9 +108,9 @@ func fillALink(t *testing.T, size int, private bool) {
 		}
 		d.w.Run(time.Second)
 		d.room = "quiet"
-		quiet := d.join(d.pass("ada"))
+		quiet := d.join(d.admission("ada"))
 		d.room = "loud"
-		sender, reader := d.join(d.pass("sender")), d.join(d.pass("reader"))
+		sender, reader := d.join(d.admission("sender")), d.join(d.admission("reader"))
 		fromWorker := reader.link.other
 		fromWorker.rate = 2 << 20
 

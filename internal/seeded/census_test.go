@@ -21,7 +21,7 @@ func TestASuccessorThatNobodyCanReachSaysSo(t *testing.T) {
 		first.Drain()
 		// The drain may wait for the worker that has just started to warm up.
 		w.Until(func() bool { return successor != nil })
-		r.flows(owner.ReachPatience)
+		r.flows(owner.ReachTimeout)
 		expect(t, "it says so early", successor.lastBeat.Unreached, false)
 		expect(t, "the old owner has exited", first.dead, false)
 		r.trouble(w.Now + 10*second)

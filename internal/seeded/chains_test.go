@@ -19,7 +19,7 @@ func (s *deskSession) submitInChain(chain uint64, topic string, size int) {
 
 func TestAChainEndsAtARequestThatAGatewayHasRefused(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ada := d.join(d.pass("ada"))
+		ada := d.join(d.admission("ada"))
 		ada.submitInChain(1, "a", 1)
 		ada.submitInChain(1, "b", 1)
 		ada.counter++
@@ -34,7 +34,7 @@ func TestAChainEndsAtARequestThatAGatewayHasRefused(t *testing.T) {
 func TestAChainEndsAtARequestThatIsOverTheRoomsRate(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		const large = 16_000
-		ada := d.join(d.pass("ada"))
+		ada := d.join(d.admission("ada"))
 		for range 2 * owner.RoomBurst / large {
 			ada.submitInChain(1, "L", large)
 			ada.submitInChain(1, "s", 1)

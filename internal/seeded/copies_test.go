@@ -81,7 +81,7 @@ func TestAStandbysCopyOutlastsSnapshotsAndLeaders(t *testing.T) {
 func TestAStandbyKeepsTheCopyOfARoomInWhichNothingHappens(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		d.w.Store.trusting = true
-		d.join(d.pass("ada"))
+		d.join(d.admission("ada"))
 		d.w.Run(4 * worker.PreparationTimeout)
 		standby := d.w.workerOf(d.w.Store.table.Room(d.room).Standby)
 		expect(t, "copies", standby.DropPreparations(), 1)
@@ -91,7 +91,7 @@ func TestAStandbyKeepsTheCopyOfARoomInWhichNothingHappens(t *testing.T) {
 func TestAStandbyDropsTheCopyOfAMeetingThatHasEnded(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		d.w.Store.trusting = true
-		d.join(d.pass("ada"))
+		d.join(d.admission("ada"))
 		d.w.Run(2 * second)
 		d.admin(`end {}`)
 		d.w.Run(2 * worker.PreparationTimeout)
@@ -116,7 +116,7 @@ func TestAStandbyThatHasLostItsCopyIsSentAnother(t *testing.T) {
 // The copy has dropped the records from before the snapshot, which are many.
 func TestAStandbyFetchesTheOlderRecordsThatAClientMissed(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ada, bob := d.join(d.pass("ada")), d.join(d.pass("bob"))
+		ada, bob := d.join(d.admission("ada")), d.join(d.admission("bob"))
 		d.w.Until(func() bool { return d.owner().Owner(d.room, d.claim().Epoch).Status().UntilSnapshot > 20*second })
 		d.w.Until(func() bool { return d.owner().Owner(d.room, d.claim().Epoch).Status().UntilSnapshot < 8*second })
 		bob.hangUp()
@@ -138,7 +138,7 @@ func TestACopyFromAnotherLineageIsNotContinued(t *testing.T) {
 		w.Store.trusting = true
 		w.Run(3 * second)
 		sent := r.watchLogs()
-		w.Store.history++
+		w.Store.lineage++
 		w.Store.Depose(200 * ms)
 		w.Run(3 * second)
 		w.Require(sent.wholeLogs() == 1, "expectation", "the whole log is sent %d times", sent.wholeLogs())

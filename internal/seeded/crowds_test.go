@@ -70,7 +70,7 @@ func TestAGuestWithAnExpiredTokenOutwaitsACrowd(t *testing.T) {
 		d.churn()
 		waiting.hangUp()
 		d.w.Run(owner.GuestWindow + 2*owner.TickInterval)
-		repeat := &clusterpb.Attach{Room: d.room, Epoch: d.claim().Epoch, Secret: guest.Secret, Life: meetingID, Expired: proto.CloneOf(guest.Admission)}
+		repeat := &clusterpb.Attach{Room: d.room, Epoch: d.claim().Epoch, Secret: guest.Secret, MeetingId: meetingID, Expired: proto.CloneOf(guest.Admission)}
 		back := d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: repeat}})
 		d.w.Run(300 * ms)
 		expect(t, "her repeat", back.closed.GetCode(), 0)

@@ -28,28 +28,28 @@ func (d *desk) crash() {
 	d.move((*Worker).Kill)
 }
 
-// signed is a pass with attributes, as keys and values in turn.
+// signed is a transfer token with attributes, as keys and values in turn.
 func (d *desk) signed(identity string, attributes ...string) *clusterpb.Admission {
 	d.w.Run(10 * ms)
-	pass := d.pass(identity)
-	pass.Participant.Attributes = map[string]string{}
+	admission := d.admission(identity)
+	admission.Participant.Attributes = map[string]string{}
 	for i := 0; i < len(attributes); i += 2 {
-		pass.Participant.Attributes[attributes[i]] = attributes[i+1]
+		admission.Participant.Attributes[attributes[i]] = attributes[i+1]
 	}
-	return pass
+	return admission
 }
 
-func (d *desk) attributesWith(pass *clusterpb.Admission) string {
-	d.join(pass)
-	return fmt.Sprint(d.state().Identified(pass.Participant.Identity).GetParticipant().GetAttributes())
+func (d *desk) attributesWith(admission *clusterpb.Admission) string {
+	d.join(admission)
+	return fmt.Sprint(d.state().Identified(admission.Participant.Identity).GetParticipant().GetAttributes())
 }
 
 // knockWith returns the session of a guest who waits.
-func (d *desk) knockWith(pass *clusterpb.Admission) *deskSession {
-	pass.Grants.Wait = true
+func (d *desk) knockWith(admission *clusterpb.Admission) *deskSession {
+	admission.Grants.Wait = true
 	secret := fmt.Appendf(nil, "%32d", d.w.random.Uint64())
 	s := d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{
-		Attach: &clusterpb.Attach{Room: d.room, Epoch: d.claim().Epoch, Secret: secret, Admission: pass},
+		Attach: &clusterpb.Attach{Room: d.room, Epoch: d.claim().Epoch, Secret: secret, Admission: admission},
 	}})
 	d.w.Run(50 * ms)
 	return s
@@ -57,8 +57,8 @@ func (d *desk) knockWith(pass *clusterpb.Admission) *deskSession {
 
 func TestSomebodyRemovedAfterTimingOutIsNotInvitedBack(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("ada"))
-		eve := d.join(d.pass("eve"))
+		d.join(d.admission("ada"))
+		eve := d.join(d.admission("eve"))
 		eve.hangUp()
 		d.w.Run(owner.ResumeWindow + 2*time.Second)
 		expect(t, "her removal", d.about("eve", `leave {}`), 0)
@@ -71,7 +71,7 @@ func TestSomebodyRemovedAfterTimingOutIsNotInvitedBack(t *testing.T) {
 
 func TestDecisionsOutlastAnyNumberOfDepartures(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("ada"))
+		d.join(d.admission("ada"))
 		passes := map[string]*clusterpb.Admission{}
 		for _, identity := range []string{"demoted", "labelled", "plain", "unwanted", "removed"} {
 			passes[identity] = d.signed(identity, "role", "host")
@@ -86,11 +86,11 @@ func TestDecisionsOutlastAnyNumberOfDepartures(t *testing.T) {
 		}
 		d.about("removed", `leave {}`)
 		for i := range 1030 {
-			d.join(d.pass(fmt.Sprint(i))).submit(changeOf(`leave {}`))
+			d.join(d.admission(fmt.Sprint(i))).submit(changeOf(`leave {}`))
 		}
 		d.admin(`policy {locked: true}`)
 		expect(t, "a removal of somebody who left long ago", d.about("unwanted", `leave {}`), 0)
-		ada := d.join(d.pass("ada"))
+		ada := d.join(d.admission("ada"))
 		d.crash()
 		ada.resume()
 		expect(t, "the demoted is let in", d.join(passes["demoted"]).attached != nil, true)
@@ -98,7 +98,7 @@ func TestDecisionsOutlastAnyNumberOfDepartures(t *testing.T) {
 		expect(t, "the API's attribute", d.attributesWith(passes["labelled"]), "map[role:viewer]")
 		expect(t, "the lock lets in who has been there", d.join(passes["plain"]).attached != nil, true)
 		for _, identity := range []string{"unwanted", "removed", "stranger"} {
-			expect(t, "the lock's answer to the "+identity, d.join(d.pass(identity)).closed.GetCode(), forbidden)
+			expect(t, "the lock's answer to the "+identity, d.join(d.admission(identity)).closed.GetCode(), forbidden)
 		}
 		d.admin(`end {}`)
 		expect(t, "in the next meeting she may publish", d.join(passes["demoted"]).attached.GetGrants().GetPublish(), true)
@@ -108,11 +108,11 @@ func TestDecisionsOutlastAnyNumberOfDepartures(t *testing.T) {
 func TestAnOldTokenDoesNotUndoAChangeOfGrants(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		sign := func(grants *signalpb.Grants) *clusterpb.Admission {
-			pass := d.signed("eve")
-			pass.Grants = grants
-			return pass
+			admission := d.signed("eve")
+			admission.Grants = grants
+			return admission
 		}
-		with := func(pass *clusterpb.Admission) *signalpb.Grants { return d.join(pass).attached.GetGrants() }
+		with := func(admission *clusterpb.Admission) *signalpb.Grants { return d.join(admission).attached.GetGrants() }
 		host, speaker := &signalpb.Grants{Publish: true, Moderate: true}, &signalpb.Grants{Publish: true}
 		viewer, first := sign(&signalpb.Grants{Subscribe: true}), sign(host)
 		d.join(first)
@@ -141,11 +141,11 @@ func TestTheNewestWordOnEachAttributeHolds(t *testing.T) {
 	}
 	for name, script := range map[string]func(*testing.T, *desk){
 		"the app's clock is ahead": func(t *testing.T, d *desk) {
-			pass := d.signed("bo", "role", "speaker")
-			pass.IssuedUs += 3e6
-			d.join(pass)
+			admission := d.signed("bo", "role", "speaker")
+			admission.IssuedUs += 3e6
+			d.join(admission)
 			set(d, "role", "viewer")
-			expect(t, "with the same token", d.attributesWith(pass), "map[role:viewer]")
+			expect(t, "with the same token", d.attributesWith(admission), "map[role:viewer]")
 		},
 		"another key is set later": func(t *testing.T, d *desk) {
 			d.join(d.signed("bo"))
@@ -179,20 +179,20 @@ func TestTheNewestWordOnEachAttributeHolds(t *testing.T) {
 
 func TestARemovalOutlastsTheTokenInUse(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		spare, used := d.pass("eve"), d.pass("eve")
+		spare, used := d.admission("eve"), d.admission("eve")
 		used.ExpiresUs = used.IssuedUs + 5e6
 		d.join(used)
 		d.about("eve", `leave {}`)
-		d.join(d.pass("mal"))
+		d.join(d.admission("mal"))
 		d.about("mal", `leave {}`)
 		d.admin(`end {}`)
 		d.crash()
 		expect(t, "an older token that lasts longer", d.join(spare).closed.GetCode(), forbidden)
-		undated := d.pass("eve")
+		undated := d.admission("eve")
 		undated.IssuedUs = 0
 		for _, when := range []string{"starts the next meeting", "joins it"} {
 			expect(t, "a token with no iat "+when, d.join(undated).closed.GetCode(), forbidden)
-			expect(t, "somebody else "+when, d.join(d.pass("ada")).attached != nil, true)
+			expect(t, "somebody else "+when, d.join(d.admission("ada")).attached != nil, true)
 		}
 		expect(t, "the older token in that meeting", d.join(spare).closed.GetCode(), forbidden)
 	})
@@ -200,10 +200,10 @@ func TestARemovalOutlastsTheTokenInUse(t *testing.T) {
 
 func TestADenialAllowsForTheClockThatAGuestsTokenShowed(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("ada"))
-		first := d.pass("eve")
+		d.join(d.admission("ada"))
+		first := d.admission("eve")
 		d.w.Run(500 * ms)
-		second := d.pass("eve")
+		second := d.admission("eve")
 		first.IssuedUs, second.IssuedUs = first.IssuedUs+10e6, second.IssuedUs+10e6
 		d.knockWith(first)
 		d.admin(`admit {identity: "eve" deny: true}`)
@@ -213,13 +213,13 @@ func TestADenialAllowsForTheClockThatAGuestsTokenShowed(t *testing.T) {
 
 func TestAGuestCanBeTurnedAwayUntilSheHasJoined(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("ada"))
+		d.join(d.admission("ada"))
 		for i, c := range []struct {
 			admitted, byIdentity bool
 		}{{true, false}, {true, true}, {false, true}} {
 			name := fmt.Sprint("guest", i)
-			pass := d.pass(name)
-			d.knockWith(pass).hangUp()
+			admission := d.admission(name)
+			d.knockWith(admission).hangUp()
 			d.w.Run(50 * ms)
 			if c.admitted {
 				d.admin(fmt.Sprintf(`admit {identity: %q}`, name))
@@ -229,22 +229,22 @@ func TestAGuestCanBeTurnedAwayUntilSheHasJoined(t *testing.T) {
 				identity, change = name, `leave {}`
 			}
 			expect(t, fmt.Sprintf("%+v: the call", c), d.about(identity, change), 0)
-			expect(t, fmt.Sprintf("%+v: her return", c), d.knockWith(pass).closed.GetCode(), forbidden)
+			expect(t, fmt.Sprintf("%+v: her return", c), d.knockWith(admission).closed.GetCode(), forbidden)
 		}
 	})
 }
 
 func TestAnAdmittedGuestHasASeat(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("ada"))
+		d.join(d.admission("ada"))
 		d.admin(`policy {max_participants: 2}`)
-		gus := d.pass("gus")
+		gus := d.admission("gus")
 		d.knockWith(gus).hangUp()
-		d.knockWith(d.pass("hal"))
+		d.knockWith(d.admission("hal"))
 		d.admin(`admit {identity: "gus"}`)
 		expect(t, "a second admission", d.about("", `admit {identity: "hal"}`), signalpb.Error_CODE_LIMIT)
-		expect(t, "somebody who needs none", d.join(d.pass("bob")).closed.GetCode(), signalpb.Error_CODE_LIMIT)
-		host := d.pass("host")
+		expect(t, "somebody who needs none", d.join(d.admission("bob")).closed.GetCode(), signalpb.Error_CODE_LIMIT)
+		host := d.admission("host")
 		host.Grants.Moderate = true
 		d.join(host)
 		expect(t, "he gets in, though a moderator came first", d.knockWith(gus).attached != nil, true)
@@ -253,9 +253,9 @@ func TestAnAdmittedGuestHasASeat(t *testing.T) {
 
 func TestAMessageDoesNotFindAHiddenParticipant(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		pass := d.pass("recorder")
-		pass.Grants = &signalpb.Grants{Hidden: true, Subscribe: true}
-		eve, recorder := d.join(d.pass("eve")), d.join(pass)
+		admission := d.admission("recorder")
+		admission.Grants = &signalpb.Grants{Hidden: true, Subscribe: true}
+		eve, recorder := d.join(d.admission("eve")), d.join(admission)
 		expect(t, "Eve's message", eve.ask(fmt.Sprintf(`message {to: %d}`, recorder.attached.GetParticipant())), notFound)
 		expect(t, "the API's", d.about("recorder", `message {}`), 0)
 	})
@@ -297,12 +297,12 @@ func TestAnOlderGatewaysRepeatOfMakingARoomChangesNothing(t *testing.T) {
 
 func TestARemovalOutlastsItsMeetingThoughTheLogKnowsNothingOfTheToken(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		eve := d.pass("eve")
+		eve := d.admission("eve")
 		eve.IssuedUs, eve.ExpiresUs = 0, 0
 		d.join(eve)
 		d.about("eve", `leave {}`)
 		d.admin(`end {}`)
-		d.join(d.pass("bob"))
+		d.join(d.admission("bob"))
 		expect(t, "her join to the next meeting", d.join(eve).closed.GetCode(), forbidden)
 	})
 }
@@ -320,7 +320,7 @@ func TestAKeyThatMadeARoomWithoutAPolicyTakesNoneLater(t *testing.T) {
 
 func TestAKeyIsFreeAfterARefusalThatAsksForAnotherTry(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("ada"))
+		d.join(d.admission("ada"))
 		try := func(id, attempt uint64) *clusterpb.Command {
 			return &clusterpb.Command{Room: d.room, Epoch: d.claim().Epoch, Id: id, Digest: 1, Attempt: attempt, Change: messageOf(room.MaxMessage)}
 		}
@@ -338,8 +338,8 @@ func TestAKeyIsFreeAfterARefusalThatAsksForAnotherTry(t *testing.T) {
 
 func TestAKeyLapsesTenMinutesAfterItsMeetingsEnd(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("ada"))
-		d.join(d.pass("eve"))
+		d.join(d.admission("ada"))
+		d.join(d.admission("eve"))
 		create := func() uint64 {
 			return d.command(&clusterpb.Command{Id: 1, Digest: 1, Create: true, Temporary: true, Change: changeOf(`policy {locked: true}`)}).GetPosition()
 		}
@@ -349,7 +349,7 @@ func TestAKeyLapsesTenMinutesAfterItsMeetingsEnd(t *testing.T) {
 		d.w.Run(9 * time.Minute)
 		expect(t, "a repeat, 9 minutes after the end", create(), first)
 		expect(t, "it leaves the meeting ended", d.state().Ended(), true)
-		d.join(d.pass("eve"))
+		d.join(d.admission("eve"))
 		d.about("eve", `leave {}`) // That keeps the log.
 		d.admin(`end {}`)
 		d.w.Run(65 * time.Second)
@@ -362,13 +362,13 @@ func TestAKeyLapsesTenMinutesAfterItsMeetingsEnd(t *testing.T) {
 
 func TestAReadmitIsForOneMeeting(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("ada"))
+		d.join(d.admission("ada"))
 		readmit := func(meetingID uint64) signalpb.Error_Code {
-			return d.command(&clusterpb.Command{Life: meetingID, Change: changeOf(`readmit {identity: "eve"}`)}).GetRejected().GetCode()
+			return d.command(&clusterpb.Command{MeetingId: meetingID, Change: changeOf(`readmit {identity: "eve"}`)}).GetRejected().GetCode()
 		}
 		first := d.claim().Epoch
 		d.admin(`end {}`)
-		d.join(d.pass("eve"))
+		d.join(d.admission("eve"))
 		d.about("eve", `leave {}`)
 		expect(t, "one for the last meeting", readmit(first), notFound)
 		d.admin(`end {}`)
@@ -378,7 +378,7 @@ func TestAReadmitIsForOneMeeting(t *testing.T) {
 
 func TestARememberedRefusalIsSmall(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("ada"))
+		d.join(d.admission("ada"))
 		name := strings.Repeat("\U000E0001", 256)
 		for identity, changes := range map[string][]string{name: {`leave {}`}, "": {`readmit {identity: "` + name + `"}`, `admit {identity: "` + name + `"}`}} {
 			for _, change := range changes {
@@ -407,13 +407,13 @@ func TestARemovalGoesByWallTimeWhateverTheShardsClockSays(t *testing.T) {
 					sw.Wall = func() time.Time { return d.w.clock().Add(c.worker) }
 				}
 				sign := func(identity string, dated bool) *clusterpb.Admission {
-					pass := d.pass(identity)
-					pass.ClockSkewUs = c.gateway.Microseconds()
-					pass.IssuedUs, pass.ExpiresUs = pass.IssuedUs+c.app.Microseconds(), pass.ExpiresUs+c.app.Microseconds()
+					admission := d.admission(identity)
+					admission.ClockSkewUs = c.gateway.Microseconds()
+					admission.IssuedUs, admission.ExpiresUs = admission.IssuedUs+c.app.Microseconds(), admission.ExpiresUs+c.app.Microseconds()
 					if !dated {
-						pass.IssuedUs = 0
+						admission.IssuedUs = 0
 					}
-					return pass
+					return admission
 				}
 				undated, second := sign("eve", false), sign("eve", true)
 				d.join(undated)
@@ -435,8 +435,8 @@ func TestDecisionsHoldAgainstATokenFromJustBeforeThemThoughTheShardsClockLags(t 
 			sw.Wall = func() time.Time { return d.w.clock().Add(lag) }
 		}
 		rejoinAfter := func(identity, change string) *deskSession {
-			d.join(d.pass(identity))
-			spare := d.pass(identity)
+			d.join(d.admission(identity))
+			spare := d.admission(identity)
 			spare.IssuedUs, spare.Grants.Subscribe = spare.IssuedUs+lag.Microseconds(), false
 			d.about(identity, change)
 			return d.join(spare)
@@ -448,10 +448,10 @@ func TestDecisionsHoldAgainstATokenFromJustBeforeThemThoughTheShardsClockLags(t 
 
 func TestATokenThatOnlySpellsItsGrantsOtherwiseLiftsNothing(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("eve"))
+		d.join(d.admission("eve"))
 		d.about("eve", `grants {microphone: false}`)
 		d.w.Run(time.Second)
-		reload := d.pass("eve")
+		reload := d.admission("eve")
 		reload.Grants.MoveTo, reload.Grants.Camera, reload.Grants.Message = []string{"b"}, new(true), new(true)
 		expect(t, "she may talk", d.join(reload).mayTalk(), false)
 	})
@@ -460,7 +460,7 @@ func TestATokenThatOnlySpellsItsGrantsOtherwiseLiftsNothing(t *testing.T) {
 func TestTheNextMeetingKnowsThatTheAppsClockIsAhead(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		sign := func() *clusterpb.Admission {
-			token := d.pass("eve")
+			token := d.admission("eve")
 			token.IssuedUs += (20 * time.Second).Microseconds()
 			return token
 		}
@@ -475,9 +475,9 @@ func TestTheNextMeetingKnowsThatTheAppsClockIsAhead(t *testing.T) {
 
 func TestNothingIsGivenToSomebodyWhoseTokenIsForgotten(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("host"))
+		d.join(d.admission("host"))
 		for i := range 1030 {
-			d.join(d.pass(fmt.Sprint(i))).submit(changeOf(`leave {}`))
+			d.join(d.admission(fmt.Sprint(i))).submit(changeOf(`leave {}`))
 		}
 		expect(t, "a promotion, which no newer token could end", d.about("0", `grants {moderate: true}`), signalpb.Error_CODE_INVALID)
 		expect(t, "a mute", d.about("0", `grants {microphone: false}`), 0)
@@ -493,9 +493,9 @@ func TestARemovalGoesByWallTimeBeforeAnybodyHasJoined(t *testing.T) {
 					sw.Wall = func() time.Time { return d.w.clock().Add(wallAhead) }
 				}
 				signed := func() *clusterpb.Admission {
-					pass := d.pass("eve")
-					pass.IssuedUs, pass.ClockSkewUs = pass.IssuedUs+wallAhead.Microseconds(), wallAhead.Microseconds()
-					return pass
+					admission := d.admission("eve")
+					admission.IssuedUs, admission.ClockSkewUs = admission.IssuedUs+wallAhead.Microseconds(), wallAhead.Microseconds()
+					return admission
 				}
 				d.command(&clusterpb.Command{Create: true, ClockSkewUs: wallAhead.Microseconds()})
 				old := signed()
@@ -514,7 +514,7 @@ func TestATokenFromJustAfterARemovalGetsInThoughTheShardsClockIsALittleFast(t *t
 		d.w.shardLag = -700 * ms
 		skew := d.w.skewOf(d.w.Gateways[0])
 		sign := func() *clusterpb.Admission {
-			token := d.pass("eve")
+			token := d.admission("eve")
 			token.IssuedUs, token.ClockSkewUs = d.w.tokenTime(d.w.Now), skew
 			return token
 		}
@@ -536,7 +536,7 @@ func TestARemovalTellsAnAppsClockFromAShards(t *testing.T) {
 					sw.Wall = func() time.Time { return d.w.clock().Add(c.shardLag) }
 				}
 				sign := func() *clusterpb.Admission {
-					token := d.pass("eve")
+					token := d.admission("eve")
 					token.IssuedUs, token.ClockSkewUs = d.w.clock().Add(c.shardLag+c.appLead).UnixMicro(), c.shardLag.Microseconds()
 					return token
 				}
@@ -559,7 +559,7 @@ func TestAFreshTokenGetsInOnceASlowShardsClockHasLeaptToWallTime(t *testing.T) {
 			sw.Wall = func() time.Time { return d.w.clock().Add(lag) }
 		}
 		sign := func() *clusterpb.Admission {
-			token := d.pass("eve")
+			token := d.admission("eve")
 			token.IssuedUs, token.ClockSkewUs = d.w.clock().Add(lag).UnixMicro(), lag.Microseconds()
 			return token
 		}

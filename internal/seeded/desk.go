@@ -36,7 +36,7 @@ type deskSession struct {
 
 	attached *signalpb.Attached
 	closed   *signalpb.Error
-	moved    *logpb.Pass
+	moved    *logpb.TransferToken
 	outcome  *signalpb.Event
 	assigned *clusterpb.SealedAssignment
 	jobs     *clusterpb.AgentAnswer
@@ -143,7 +143,7 @@ func (s *deskSession) handle(m *clusterpb.FromWorker) {
 	case message.GetHandover() != nil, message.GetRecalled() != nil, message.GetFlush() != 0:
 		s.ofCalls = append(s.ofCalls, message)
 	case message.GetClosed() != nil:
-		s.closed, s.moved = message.GetClosed(), m.GetPass()
+		s.closed, s.moved = message.GetClosed(), m.GetTransferToken()
 	case m.GetDelivery() != nil:
 		s.d.w.Require(m.GetDelivery().Position >= s.position, "P2", "a feed goes back from %d to %d", s.position, m.GetDelivery().Position)
 		s.position = m.GetDelivery().Position
@@ -216,8 +216,8 @@ func (d *desk) endAndForget() {
 	d.w.Until(func() bool { return d.claim() == nil })
 }
 
-// pass is a token that was issued just now.
-func (d *desk) pass(identity string) *clusterpb.Admission {
+// admission is a token that was issued just now.
+func (d *desk) admission(identity string) *clusterpb.Admission {
 	return &clusterpb.Admission{
 		Participant: &signalpb.Participant{Identity: identity}, Grants: &signalpb.Grants{Publish: true, Subscribe: true},
 		Transport: &signalpb.Transport{Fingerprint: make([]byte, 32)},
@@ -226,7 +226,7 @@ func (d *desk) pass(identity string) *clusterpb.Admission {
 }
 
 func (d *desk) attach(a *clusterpb.Attach) *deskSession {
-	s := d.open(a.Admission != nil && a.Life == 0 || a.Recoverable, func(epoch uint64) *clusterpb.ToWorker {
+	s := d.open(a.Admission != nil && a.MeetingId == 0 || a.Recoverable, func(epoch uint64) *clusterpb.ToWorker {
 		a.Room, a.Epoch = d.room, epoch
 		return &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: a}}
 	})

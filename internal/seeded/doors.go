@@ -32,7 +32,7 @@ func (v *venue) lapseAtTheDoor() {
 	}
 }
 
-// checkDoor holds a join to the meeting's policy, by the checker's own reading of docs/api.md. Last is the identity's stay before it, or nil.
+// checkDoor holds a join to the meeting's policy, by the checker's own reading of docs/api.md. Last is the identity's session before it, or nil.
 func (v *venue) checkDoor(m *venueMeeting, s, last *participation) {
 	var present uint32
 	for _, other := range m.participations {

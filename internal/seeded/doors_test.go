@@ -16,7 +16,7 @@ func TestADroppedGuestsExpiredTokenCountsOnlyForAWhile(t *testing.T) {
 	for away, want := range map[time.Duration]signalpb.Error_Code{20 * time.Second: 0, 45 * time.Second: signalpb.Error_CODE_UNAUTHENTICATED} {
 		t.Run(away.String(), func(t *testing.T) {
 			atDesk(t, func(d *desk) {
-				d.join(d.pass("host"))
+				d.join(d.admission("host"))
 				d.admin(`policy {waiting_room: true}`)
 				join := d.asking("eve")
 				guest := d.sendCopy(join)
@@ -57,15 +57,15 @@ func TestATemporaryLockWaitsForItsFirstParticipant(t *testing.T) {
 }
 
 func (d *desk) encoder() *clusterpb.Admission {
-	pass := d.pass("encoder")
-	pass.Transport.Unsignalled, pass.Transport.OpusPayloadType, pass.Grants.Publish = true, 111, true
-	pass.Tracks = []*signalpb.Track{changeOf(`publish {source: SOURCE_MICROPHONE codec: CODEC_OPUS mid: "a" layers {}}`).GetPublish()}
-	return pass
+	admission := d.admission("encoder")
+	admission.Transport.Unsignalled, admission.Transport.OpusPayloadType, admission.Grants.Publish = true, 111, true
+	admission.Tracks = []*signalpb.Track{changeOf(`publish {source: SOURCE_MICROPHONE codec: CODEC_OPUS mid: "a" layers {}}`).GetPublish()}
+	return admission
 }
 
 func TestAMutedEncoderThatTimedOutComesBackUnmuted(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("host"))
+		d.join(d.admission("host"))
 		d.join(d.encoder()).hangUp()
 		d.admin(fmt.Sprintf(`mute {track: %d muted: true}`, d.state().Tracks()[0].Id))
 		d.timeOut()
@@ -102,7 +102,7 @@ func TestAGuestWhoIsTurnedAwayDoesNotGetInByALateCopy(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			atDesk(t, func(d *desk) {
-				d.join(d.pass("host"))
+				d.join(d.admission("host"))
 				join := d.asking("eve")
 				first := d.wait(join)
 				d.admin(turnAway(d))
@@ -120,7 +120,7 @@ func TestNeitherAnOutageNorAnUpgradeCostsADroppedGuestHerToken(t *testing.T) {
 				if upgrading {
 					d.foundAtPreviousVersion()
 				}
-				d.join(d.pass("host"))
+				d.join(d.admission("host"))
 				join := d.asking("eve")
 				d.wait(join).hangUp()
 				d.w.Run(2 * owner.GuestWindow)
@@ -161,7 +161,7 @@ func TestALockAloneKeepsNoRecordingGoing(t *testing.T) {
 
 func TestARecordersGrantsCannotBeChanged(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("host"))
+		d.join(d.admission("host"))
 		recorder := d.joinAsRecorder(d.record(), 1).attached.Participant
 		expect(t, "the change", d.about(d.state().Member(recorder).Participant.Identity, `grants {subscribe: false}`), signalpb.Error_CODE_INVALID)
 	})
@@ -171,7 +171,7 @@ func TestANewOwnerGoesOnWithAnEmptyMeetingsWait(t *testing.T) {
 	for _, madeAgain := range []bool{false, true} {
 		t.Run(fmt.Sprint("made again ", madeAgain), func(t *testing.T) {
 			atDesk(t, func(d *desk) {
-				d.join(d.pass("ada")).submit(changeOf(`leave {}`))
+				d.join(d.admission("ada")).submit(changeOf(`leave {}`))
 				d.w.Run(22 * time.Second)
 				if madeAgain {
 					d.command(&clusterpb.Command{Create: true})

@@ -28,20 +28,20 @@ func handsOver(d *desk) bool {
 	return uint64(epochs.Before(d.claim())) == epoch
 }
 
-// Its word for the first may have committed in a history that was lost, and a successor may have run on that.
-func TestAnOwnerHandsOverWithoutItsWordForOneHistoryButNotForTwo(t *testing.T) {
+// Its word for the first may have committed in a lineage that was lost, and a successor may have run on that.
+func TestAnOwnerHandsOverWithoutItsWordForOneLineageButNotForTwo(t *testing.T) {
 	for _, c := range []struct {
-		histories        int
+		lineages         int
 		hearsLast, hands bool
 	}{{1, true, true}, {1, false, true}, {2, true, false}, {2, false, false}} {
 		d := newDesk()
-		d.join(d.pass("ada"))
+		d.join(d.admission("ada"))
 		d.owner().Store = withoutAppends{d.owner().Store}
-		for i := range c.histories {
-			if i == c.histories-1 && !c.hearsLast {
+		for i := range c.lineages {
+			if i == c.lineages-1 && !c.hearsLast {
 				d.owner().shards.onLeader = func(int) {}
 			}
-			d.w.Store.history++
+			d.w.Store.lineage++
 			d.w.Store.Depose(time.Second)
 			d.w.Run(2 * time.Second)
 		}

@@ -158,7 +158,7 @@ func TestAnOwnerGoesOnWhileItsSuccessorHasLostTheStore(t *testing.T) {
 }
 
 // The gateways have the store, so for them this is no outage.
-func TestSlotsRollWhileADrainsSuccessorHasLostTheStore(t *testing.T) {
+func TestSlotsChangeSSRCWhileADrainsSuccessorHasLostTheStore(t *testing.T) {
 	schedule(t, ShortBlocks, func(w *World, r *Room) {
 		old := r.Owner()
 		r.at(claimCommitted, func() { r.isolateAllBut(old, 62*second) })

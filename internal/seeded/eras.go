@@ -61,7 +61,7 @@ func (v *venue) newEra(fromBackup bool) {
 			}
 		}
 		s.batches, v.chronicle, v.eraBegan = slices.Clone(v.backup.batches), v.backup.fork(), w.Now
-		s.history++
+		s.lineage++
 	}
 }
 
@@ -73,7 +73,7 @@ func (v *venue) restart() {
 	}
 	w.tell("the store's nodes restart")
 	w.Store.Depose(10*ms + w.upTo(3*time.Second))
-	w.Store.history++
+	w.Store.lineage++
 }
 
 // lapseOfTheStore draws a copy of the store's disks, a new era or a restart, or any other lapse.

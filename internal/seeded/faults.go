@@ -37,9 +37,9 @@ func newAcross(distance time.Duration, seed uint64, settings ...*logpb.Settings)
 		r := &Room{w: w, name: string(rune('a' + i)), decided: map[string]bool{}, refusals: map[string]bool{}}
 		w.Rooms = append(w.Rooms, r)
 		if owner := w.Workers[i%4].self; s != nil {
-			writer := roomlog.Writer{Room: r.name, Epoch: pendingBatch.PutClaim(r.name, &logpb.Claim{Owner: owner, Cause: logpb.Claim_CAUSE_CREATED, History: w.Store.history}).Epoch, Worker: owner.Id}
+			writer := roomlog.Writer{Room: r.name, Epoch: pendingBatch.PutClaim(r.name, &logpb.Claim{Owner: owner, Cause: logpb.Claim_CAUSE_CREATED, Lineage: w.Store.lineage}).Epoch, Worker: owner.Id}
 			orPanic(pendingBatch.Append(writer, 2, [][]byte{mustMarshal(&logpb.Entry{Detail: &logpb.Entry_Opened{Opened: s}})}, roomlog.Traits{Version: 1}))
-			pendingBatch.PutClaim(r.name, &logpb.Claim{Owner: owner, Cause: logpb.Claim_CAUSE_RELEASED, History: w.Store.history})
+			pendingBatch.PutClaim(r.name, &logpb.Claim{Owner: owner, Cause: logpb.Claim_CAUSE_RELEASED, Lineage: w.Store.lineage})
 		}
 	}
 	w.Store.commit(pendingBatch.Batch())

@@ -18,7 +18,7 @@ const publishMicrophone = `publish {source: SOURCE_MICROPHONE codec: CODEC_OPUS 
 
 func TestARepeatedJoinBringsTheMessagesSinceTheFirst(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		bot, join := d.join(d.pass("bot")), d.asking("ada")
+		bot, join := d.join(d.admission("bot")), d.asking("ada")
 		bot.ask(`message {topic: "before"}`)
 		first := d.arrive(join)
 		first.hangUp()
@@ -40,15 +40,15 @@ func TestAFeedGoesByTheGrantsThatWereHeldAtEachEvent(t *testing.T) {
 		"the owner dies":   func(d *desk, _ uint32) { d.move((*Worker).Kill) },
 		"she is removed":   func(d *desk, id uint32) { d.admin(fmt.Sprintf(`leave {participant: %d}`, id)) },
 		"the meeting ends": func(d *desk, _ uint32) { d.admin(`end {}`) },
-		"she joins again":  func(d *desk, _ uint32) { d.join(d.pass("eve")) },
+		"she joins again":  func(d *desk, _ uint32) { d.join(d.admission("eve")) },
 		"she times out":    func(d *desk, _ uint32) { d.w.Run(owner.ResumeWindow + 3*owner.TickInterval) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			atDesk(t, func(d *desk) {
-				d.join(d.pass("host"))
-				pass := d.pass("eve")
-				pass.Grants = nil
-				eve := d.join(pass)
+				d.join(d.admission("host"))
+				admission := d.admission("eve")
+				admission.Grants = nil
+				eve := d.join(admission)
 				id, from := eve.attached.GetParticipant(), eve.position
 				may := func(read bool) { d.admin(fmt.Sprintf(`grants {participant: %d message: %v}`, id, read)) }
 				d.admin(`message {topic: "before"}`)
@@ -75,7 +75,7 @@ func TestAMuteHoldsForSomebodyWhoTimesOut(t *testing.T) {
 		for _, absence := range []time.Duration{40 * time.Second, 4 * time.Minute} {
 			t.Run(fmt.Sprint(change, absence), func(t *testing.T) {
 				atDesk(t, func(d *desk) {
-					d.join(d.pass("host"))
+					d.join(d.admission("host"))
 					ada := d.arrive(d.asking("ada"))
 					ada.ask(publishMicrophone)
 					ada.hangUp()
@@ -120,7 +120,7 @@ func TestAMuteHoldsForSomebodyWhoseHistoryHasGone(t *testing.T) {
 
 func TestHistoryIsKeptForASlowReader(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		bot := d.join(d.pass("bot"))
+		bot := d.join(d.admission("bot"))
 		read := bot.position
 		tell := func(s *deskSession, position uint64) {
 			s.link.Send(&clusterpb.ToWorker{Session: s.id, Kind: &clusterpb.ToWorker_ReadThrough{ReadThrough: position}})
@@ -144,8 +144,8 @@ func TestHistoryIsKeptForASlowReader(t *testing.T) {
 
 func TestASleeperHearsOfNoRemovalBeforeItCommits(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("ada"))
-		eve := d.join(d.pass("eve"))
+		d.join(d.admission("ada"))
+		eve := d.join(d.admission("eve"))
 		eve.hangUp()
 		d.w.Run(owner.ResumeWindow + 2*time.Second)
 		claim := d.claim()

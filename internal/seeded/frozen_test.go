@@ -26,13 +26,13 @@ func inRoomsOldAndNew(t *testing.T, script func(*World, *Room), reached ...strin
 	}
 }
 
-// restoreDisks begins a history, and returns a check that the log's next blocks, and the SSRCs of its next claims, stay
-// unused. No owner can tell whether a successor had them, in a history that the store has lost.
+// restoreDisks begins a lineage, and returns a check that the log's next blocks, and the SSRCs of its next claims, stay
+// unused. No owner can tell whether a successor had them, in a lineage that the store has lost.
 func restoreDisks(w *World, r *Room) (check func()) {
 	w.Until(func() bool { return r.running().Media().Checkpointing() }) // That proposal is sent again.
 	w.Store.pipeline = nil
 	w.Store.Depose(second)
-	w.Store.history++
+	w.Store.lineage++
 	logged := r.replay(uint64(len(r.records)))
 	lost := struct{ from, to uint32 }{index.InitialSSRC(0) + 1<<12, index.InitialSSRC(0) + 1000<<12}
 	return func() {
@@ -67,7 +67,7 @@ func TestADrainHandsFrozenCeilingsOn(t *testing.T) {
 	}, "rolls", "CAUSE_DRAINED")
 }
 
-func TestAnOwnerLearnsOfAHistoryFromItsSuccessor(t *testing.T) {
+func TestAnOwnerLearnsOfALineageFromItsSuccessor(t *testing.T) {
 	schedule(t, newestShortBlocks(), func(w *World, r *Room) {
 		check := restoreDisks(w, r)
 		r.Owner().shards.onLeader = func(int) {} // It sends no Sync, and so commits nothing.
@@ -110,12 +110,12 @@ func TestADrainAfterRestartsOfMostStoreNodesNeedsNoHandshake(t *testing.T) {
 					w.Until(func() bool { return r.Owner() != old })
 					w.Run(2 * second)
 				}
-				// Each slot must now roll, into what is left of the last range that the log gave.
+				// Each slot must now change SSRC, into what is left of the last range that the log gave.
 				for i := 0; i < 2 && r.Clients[0].transport == transport && w.broken == ""; i++ {
-					rolls, check := w.Seen["rolls"], restoreDisks(w, r)
+					ssrcChanges, check := w.Seen["rolls"], restoreDisks(w, r)
 					w.Run(30 * second)
 					check()
-					w.Require(w.Seen["rolls"] > rolls, "P7", "no slot has rolled")
+					w.Require(w.Seen["rolls"] > ssrcChanges, "P7", "no slot has rolled")
 					r.Owner().Drain()
 					w.Run(3 * second)
 				}

@@ -33,8 +33,8 @@ type Gateway struct {
 	channels map[uint64]*simChannel
 	calls    map[uint64]func(*clusterpb.Reply)
 	number   uint64
-	// patience is how long it takes to judge a store to be down, once it has lost it.
-	patience time.Duration
+	// timeout is how long it takes to judge a store to be down, once it has lost it.
+	timeout time.Duration
 	// An undated gateway does not say when a join was asked for, as an older build.
 	undated bool
 	// strained is when it last was slow or cut off, or will be.
@@ -50,7 +50,7 @@ func (w *World) addGateway() {
 		w: w, directory: directory.New(), links: map[*Worker]*simConn{},
 		channels: map[uint64]*simChannel{}, calls: map[uint64]func(*clusterpb.Reply){},
 		// Every other gateway is slow to judge, so that workers have to refuse as well.
-		number: uint64(len(w.Gateways)) << 32, patience: time.Duration(len(w.Gateways)%2) * 1500 * ms,
+		number: uint64(len(w.Gateways)) << 32, timeout: time.Duration(len(w.Gateways)%2) * 1500 * ms,
 	}
 	g.shards = w.Store.connect(&simShards{
 		in: &g.process, hello: &clusterpb.Hello{Gateway: fmt.Sprint("g", len(w.Gateways)+1), Shards: 1},
@@ -229,19 +229,19 @@ func (g *Gateway) checkToken(hello *gatewaysession.Hello, now time.Time) bool {
 // helloOf takes a token for the text of an Admission. Without one, the client is of this build and may do all that a speaker may.
 func helloOf(m *signalpb.ClientMessage, identity string, accepted time.Time) gatewaysession.Hello {
 	if join := cmp.Or(m.GetJoin(), m.GetWithdrawal()); join != nil {
-		pass := &clusterpb.Admission{}
-		if err := prototext.Unmarshal([]byte(cmp.Or(join.Token, "grants {publish: true subscribe: true} takes_missed: true")), pass); err != nil {
+		admission := &clusterpb.Admission{}
+		if err := prototext.Unmarshal([]byte(cmp.Or(join.Token, "grants {publish: true subscribe: true} takes_missed: true")), admission); err != nil {
 			panic(err)
 		}
-		pass.Participant, pass.Transport, pass.Retry = &signalpb.Participant{Identity: identity}, join.Transport, join.Retry
-		pass.TakesMissed, pass.Previous = pass.TakesMissed || join.AgeMs != nil, join.Previous
+		admission.Participant, admission.Transport, admission.Retry = &signalpb.Participant{Identity: identity}, join.Transport, join.Retry
+		admission.TakesMissed, admission.Previous = admission.TakesMissed || join.AgeMs != nil, join.Previous
 		age := gatewaysession.AgeOf(join)
-		return gatewaysession.Hello{Secret: join.Secret, Life: join.Life, Asked: accepted.Add(-age), Admission: pass, CannotRejoin: !pass.TakesMissed, Withdrawn: m.GetJoin() == nil}
+		return gatewaysession.Hello{Secret: join.Secret, MeetingID: join.Life, Asked: accepted.Add(-age), Admission: admission, CannotRejoin: !admission.TakesMissed, Withdrawn: m.GetJoin() == nil}
 	}
 	resume, ticket := m.GetResume(), &logpb.Claim{}
 	mustUnmarshal(resume.Ticket, ticket)
 	return gatewaysession.Hello{
-		Secret: resume.Secret, Life: resume.Life, Participant: resume.Participant, Position: resume.Position,
+		Secret: resume.Secret, MeetingID: resume.Life, Participant: resume.Participant, Position: resume.Position,
 		SSRCs: resume.Ssrcs, Sequence: resume.TransportSequence, Ticket: ticket, CannotRejoin: resume.Life == 0 && m.Position == 0,
 	}
 }
@@ -271,8 +271,8 @@ type simHost struct{ r *simLocalRoom }
 func (h simHost) Store() gatewaysession.Store {
 	g := h.r.g
 	store := gatewaysession.Store{Expected: g.shards.Available(0), Clock: g.shards.Time(0), EraStart: uint64(epochs.FirstEpoch(g.era))}
-	store.History = g.shards.history
-	if g.w.Store.term == nil && !store.Expected && g.w.Now-g.shards.heardLeader >= 750*ms+g.patience {
+	store.Lineage = g.shards.lineage
+	if g.w.Store.term == nil && !store.Expected && g.w.Now-g.shards.heardLeader >= 750*ms+g.timeout {
 		store.Outage = gatewaysession.Failure(signalpb.Error_CODE_UNAVAILABLE, "the store has no quorum")
 	}
 	return store
@@ -303,8 +303,10 @@ func (h simHost) Lost(owner *logpb.Worker) bool {
 	return sw.dead || sw.paused
 }
 
-func (simHost) Ticket(claim *logpb.Claim) []byte    { return mustMarshal(claim) }
-func (simHost) Pass(pass *logpb.Pass) []byte        { return mustMarshal(pass) }
+func (simHost) Ticket(claim *logpb.Claim) []byte { return mustMarshal(claim) }
+func (simHost) TransferToken(transferToken *logpb.TransferToken) []byte {
+	return mustMarshal(transferToken)
+}
 func (simHost) Relays(string) []*signalpb.IceServer { return nil }
 func (h simHost) EraStart(uint64) uint64            { return h.Store().EraStart }
 
@@ -325,11 +327,11 @@ func (c *simChannel) Send(m *clusterpb.ToWorker) {
 	if m.GetResumes() != nil {
 		c.conn.w.Seen["batches of resumes"]++
 	}
-	if pass := m.GetAttach().GetAdmission(); pass != nil && c.room.g.undated {
-		pass.AskedUs = 0
+	if admission := m.GetAttach().GetAdmission(); admission != nil && c.room.g.undated {
+		admission.AskedUs = 0
 	}
-	if pass := cmp.Or(m.GetAttach().GetAdmission(), m.GetAttach().GetExpired()); pass != nil && c.room.g.shards.Time(0) != 0 {
-		pass.ClockSkewUs += c.conn.w.skewOf(c.room.g) // The session has reckoned it from the true time.
+	if admission := cmp.Or(m.GetAttach().GetAdmission(), m.GetAttach().GetExpired()); admission != nil && c.room.g.shards.Time(0) != 0 {
+		admission.ClockSkewUs += c.conn.w.skewOf(c.room.g) // The session has reckoned it from the true time.
 	}
 	c.epoch = cmp.Or(m.GetAttach().GetEpoch(), m.GetResumes().GetEpoch(), c.epoch)
 	c.conn.SendFor(c.room.name, m, 0)

@@ -12,9 +12,9 @@ import (
 )
 
 func (d *desk) viewer(identity string) *clusterpb.Admission {
-	pass := d.pass(identity)
-	pass.Grants.Hidden, pass.Grants.Publish = true, false
-	return pass
+	admission := d.admission(identity)
+	admission.Grants.Hidden, admission.Grants.Publish = true, false
+	return admission
 }
 
 func TestHiddenViewersDoNotProlongAMeetingThatPeopleHaveLeft(t *testing.T) {
@@ -22,7 +22,7 @@ func TestHiddenViewersDoNotProlongAMeetingThatPeopleHaveLeft(t *testing.T) {
 		for _, waits := range []bool{false, true} {
 			t.Run(fmt.Sprint("timeout ", timeout, " wait ", waits), func(t *testing.T) {
 				atDesk(t, func(d *desk) {
-					ada := d.join(d.pass("ada"))
+					ada := d.join(d.admission("ada"))
 					d.admin(fmt.Sprintf(`policy {empty_timeout: %d}`, timeout))
 					ada.submit(changeOf(`leave {}`))
 					d.w.Run(20 * time.Second)
@@ -42,7 +42,7 @@ func TestAHiddenViewerWaitsForAMeetingThatNobodyHasComeTo(t *testing.T) {
 		screen := d.join(d.viewer("lobby"))
 		d.w.Run(2 * time.Minute)
 		expect(t, "the screen is still there", screen.closed == nil && d.meetingRuns(), true)
-		d.join(d.pass("ada")).submit(changeOf(`leave {}`))
+		d.join(d.admission("ada")).submit(changeOf(`leave {}`))
 		d.timeOut()
 		expect(t, "it runs once she has come and gone", d.meetingRuns(), false)
 	})
@@ -57,9 +57,9 @@ func TestARecorderDoesNotWaitForAMeetingThatNobodyHasComeTo(t *testing.T) {
 	})
 }
 
-func TestALogOutlastsItsLastHiddenStay(t *testing.T) {
+func TestALogOutlastsItsLastHiddenSession(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("ada")).submit(changeOf(`leave {}`))
+		d.join(d.admission("ada")).submit(changeOf(`leave {}`))
 		d.w.Run(25 * time.Second)
 		join := d.asking("eve")
 		join.Admission.Grants = d.viewer("eve").Grants
@@ -71,7 +71,7 @@ func TestALogOutlastsItsLastHiddenStay(t *testing.T) {
 
 func TestAnAdmittedHiddenGuestIsShownOnlyIfThereIsASeat(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("host"))
+		d.join(d.admission("host"))
 		d.admin(`policy {max_participants: 1}`)
 		join := d.asking("eve")
 		join.Admission.Grants = d.viewer("eve").Grants
@@ -84,7 +84,7 @@ func TestAnAdmittedHiddenGuestIsShownOnlyIfThereIsASeat(t *testing.T) {
 // A room forgets hidden people altogether, so that an audience cannot fill its state.
 func TestAHiddenViewerWhoLeftLongAgoCanBeSilenced(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("host"))
+		d.join(d.admission("host"))
 		for i := range 1030 {
 			d.join(d.viewer(fmt.Sprint(i))).submit(changeOf(`leave {}`))
 		}

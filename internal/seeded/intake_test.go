@@ -48,7 +48,7 @@ func (s *deskSession) decided() (count int) {
 
 func TestAnOwnerThatCannotKeepUpRefusesOnlyThoseWhoTakeItsTime(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		greedy, modest := d.join(d.pass("greedy")), d.join(d.pass("modest"))
+		greedy, modest := d.join(d.admission("greedy")), d.join(d.admission("modest"))
 		slow := d.slowDown(50 * time.Microsecond)
 		const asked = 3000
 		for i := range asked {
@@ -75,7 +75,7 @@ func TestAnOwnerThatCannotKeepUpRefusesOnlyThoseWhoTakeItsTime(t *testing.T) {
 
 func TestALongCommitTakesManyTurnsAndLosesNothing(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ada := d.join(d.pass("ada"))
+		ada := d.join(d.admission("ada"))
 		slow := d.slowDown(0)
 		d.w.Store.Depose(300 * ms)
 		for range 2000 {
@@ -93,7 +93,7 @@ func TestALongCommitTakesManyTurnsAndLosesNothing(t *testing.T) {
 
 func TestWhatWaitsForAnOwnerIsBounded(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ada, bob := d.join(d.pass("ada")), d.join(d.pass("bob"))
+		ada, bob := d.join(d.admission("ada")), d.join(d.admission("bob"))
 		o := d.slowDown(0)
 		o.Post(func() {}) // The owner is busy until its next turn.
 		large := messageOf(60 << 10)
@@ -111,7 +111,7 @@ func TestWhatWaitsForAnOwnerIsBounded(t *testing.T) {
 
 func TestChangesThatAreSlowToApplyBringASnapshot(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ada := d.join(d.pass("ada"))
+		ada := d.join(d.admission("ada"))
 		d.w.Until(func() bool { return d.log().SnapshotPosition != 0 })
 		before := d.log().SnapshotPosition
 		d.slowDown(ms)
@@ -125,8 +125,8 @@ func TestChangesThatAreSlowToApplyBringASnapshot(t *testing.T) {
 
 func TestAResumeWithASpentSecretDecodesNothingOfTheLog(t *testing.T) {
 	d := newDesk() // Not atDesk, since allocations cannot be counted in a parallel test.
-	first := d.join(d.pass("her"))
-	second := d.join(d.pass("her"))
+	first := d.join(d.admission("her"))
+	second := d.join(d.admission("her"))
 	for range 500 {
 		second.submit(changeOf(`attributes {values {key: "a" value: ""} values {key: "b" value: ""}}`))
 	}
@@ -140,7 +140,7 @@ func TestAResumeWithASpentSecretDecodesNothingOfTheLog(t *testing.T) {
 
 func TestSessionsThatAreSlowToServeTakeManyTurns(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ada := d.join(d.pass("ada"))
+		ada := d.join(d.admission("ada"))
 		slow := d.slowDown(ms)
 		again := d.resumeAll(slices.Repeat([]*deskSession{ada}, 200))
 		d.w.Run(3 * time.Second)
@@ -153,8 +153,8 @@ func TestSessionsThatAreSlowToServeTakeManyTurns(t *testing.T) {
 
 func TestAGuestHasNoMoreConnectionsThanAParticipant(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("host"))
-		guest := d.pass("guest")
+		d.join(d.admission("host"))
+		guest := d.admission("guest")
 		guest.Grants.Wait = true
 		var all []*deskSession
 		for range 10 {
@@ -170,7 +170,7 @@ func TestAGuestHasNoMoreConnectionsThanAParticipant(t *testing.T) {
 
 func TestReportsOfNewPathsDoNotFillTheLog(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ada := d.join(d.pass("ada"))
+		ada := d.join(d.admission("ada"))
 		var lines strings.Builder
 		d.slowDown(0).LogTo(slog.New(slog.NewTextHandler(&lines, nil)))
 		for i := range 200 {
@@ -187,7 +187,7 @@ func TestAnOwnerThatCannotKeepUpShedsMovesAndWhatWaitsBehindThem(t *testing.T) {
 	for _, moveFirst := range []bool{true, false} {
 		t.Run(fmt.Sprint("the move comes first: ", moveFirst), func(t *testing.T) {
 			atDesk(t, func(d *desk) {
-				token := d.pass("greedy")
+				token := d.admission("greedy")
 				token.Grants.Moderate, token.Grants.MoveTo = true, []string{"b"}
 				greedy, ada := d.join(token), d.join(d.follower("ada"))
 				slow := d.slowDown(50 * time.Microsecond)

@@ -24,7 +24,7 @@ func (d *desk) moveAll(to string) *signalpb.MoveResult {
 
 // withOneFreeSeat starts a meeting for two, with its host in it.
 func (d *desk) withOneFreeSeat() *desk {
-	d.join(d.pass("host"))
+	d.join(d.admission("host"))
 	d.admin(`policy{max_participants:2}`)
 	return d
 }
@@ -36,8 +36,8 @@ func TestARoomTakesOnlyAsManyMoversAsItHasSeats(t *testing.T) {
 		expect(t, "moved, stayed and refused", fmt.Sprint(r.Moved, r.Stayed, r.Refused, r.Refusal != ""), "1 1 1 true")
 		expect(t, "Bob's call", bob.closed, nil)
 		b.crash()
-		expect(t, "a newcomer", b.join(b.pass("cy")).closed.GetCode(), overCap)
-		expect(t, "Ada's pass", b.join(b.byPass(ada.moved, a)).closed, nil)
+		expect(t, "a newcomer", b.join(b.admission("cy")).closed.GetCode(), overCap)
+		expect(t, "Ada's pass", b.join(b.byTransferToken(ada.moved, a)).closed, nil)
 	})
 }
 
@@ -45,12 +45,12 @@ func TestTheSeatOfAMoverWhoNeverArrivesLapses(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		b, ada := a.next("b").withOneFreeSeat(), a.join(a.follower("ada"))
 		a.moveAll("b")
-		a.w.Run(joining.PassMemory + 10*time.Second)
-		cy := b.join(b.pass("cy"))
+		a.w.Run(joining.TransferTokenMemory + 10*time.Second)
+		cy := b.join(b.admission("cy"))
 		expect(t, "a newcomer", cy.closed, nil)
-		expect(t, "her pass while he is there", b.join(b.byPass(ada.moved, a)).closed.GetCode(), overCap)
+		expect(t, "her pass while he is there", b.join(b.byTransferToken(ada.moved, a)).closed.GetCode(), overCap)
 		cy.ask(`leave{}`)
-		expect(t, "her pass once he has left", b.join(b.byPass(ada.moved, a)).closed, nil)
+		expect(t, "her pass once he has left", b.join(b.byTransferToken(ada.moved, a)).closed, nil)
 	})
 }
 
@@ -58,22 +58,22 @@ func TestTurningBackTakesNoRoomPastItsCap(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		c, ada := a.next("c"), a.leaveOnlySeat("ada", "b")
 		bob := c.leaveOnlySeat("bob", a.room)
-		expect(t, "her return while Bob is on his way", a.join(a.byPass(ada.moved, a)).closed.GetCode(), overCap)
-		there := a.join(a.byPass(bob.moved, c))
-		expect(t, "her return once he is there", a.join(a.byPass(ada.moved, a)).closed.GetCode(), overCap)
+		expect(t, "her return while Bob is on his way", a.join(a.byTransferToken(ada.moved, a)).closed.GetCode(), overCap)
+		there := a.join(a.byTransferToken(bob.moved, c))
+		expect(t, "her return once he is there", a.join(a.byTransferToken(ada.moved, a)).closed.GetCode(), overCap)
 		there.ask(`leave{}`)
-		expect(t, "her return once he has left", a.join(a.byPass(ada.moved, a)).closed, nil)
+		expect(t, "her return once he has left", a.join(a.byTransferToken(ada.moved, a)).closed, nil)
 		expect(t, "the people in a room for one", a.state().Size(), 1)
 	})
 }
 
-func TestTurningBackReplacesNoLaterStay(t *testing.T) {
+func TestTurningBackReplacesNoLaterSession(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		laptop := a.leaveOnlySeat("ada", "b")
 		phone := a.join(a.follower("ada"))
-		expect(t, "her laptop is replaced", a.join(a.byPass(laptop.moved, a)).closed.GetReplaced(), true)
+		expect(t, "her laptop is replaced", a.join(a.byTransferToken(laptop.moved, a)).closed.GetReplaced(), true)
 		phone.ask(`leave{}`)
-		expect(t, "it still is", a.join(a.byPass(laptop.moved, a)).closed.GetReplaced(), true)
+		expect(t, "it still is", a.join(a.byTransferToken(laptop.moved, a)).closed.GetReplaced(), true)
 	})
 }
 
@@ -104,15 +104,15 @@ func TestALateCopyOfAQuestionRevivesNoInvitation(t *testing.T) {
 		b.admin(`end{}`)
 		invite(asked)
 		a.w.Run(time.Second)
-		expect(t, "her pass", b.join(b.byPass(ada.moved, a)).closed.GetCode(), forbidden)
+		expect(t, "her pass", b.join(b.byTransferToken(ada.moved, a)).closed.GetCode(), forbidden)
 	})
 }
 
-func TestAPassPutsNobodyInTwoRooms(t *testing.T) {
+func TestATransferTokenPutsNobodyInTwoRooms(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		b, first := a.next("b"), a.join(a.follower("ada"))
 		first.sendTo(b).sendTo(a.next("c"))
-		expect(t, "her first pass is spent", b.join(b.byPass(first.moved, a)).closed.GetReplaced(), true)
+		expect(t, "her first pass is spent", b.join(b.byTransferToken(first.moved, a)).closed.GetReplaced(), true)
 	})
 }
 
@@ -127,33 +127,33 @@ func TestTheFirstRoomsClockDecidesNoArrival(t *testing.T) {
 				a.moveAll("b")
 				ada.moved.MovedUs += ahead.Microseconds()
 				bob.moved.MovedUs += ahead.Microseconds()
-				expect(t, "a pass from before the end", b.join(b.byPass(bob.moved, a)).closed.GetCode(), forbidden)
-				expect(t, "one from after it", b.join(b.byPass(ada.moved, a)).closed, nil)
+				expect(t, "a pass from before the end", b.join(b.byTransferToken(bob.moved, a)).closed.GetCode(), forbidden)
+				expect(t, "one from after it", b.join(b.byTransferToken(ada.moved, a)).closed, nil)
 			})
 		})
 	}
 }
 
-func TestADeviceThatMissedAMoveGivesWayToAHiddenStayOfAnEndedMeeting(t *testing.T) {
+func TestADeviceThatMissedAMoveGivesWayToAHiddenSessionOfAnEndedMeeting(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		b, laptop := a.next("b"), a.join(a.follower("ada"))
 		a.moveAll("b")
 		b.join(b.viewer("ada")).ask(`leave{}`)
 		b.timeOut()
-		expect(t, "her laptop is replaced", b.join(b.byPass(laptop.moved, a)).closed.GetReplaced(), true)
+		expect(t, "her laptop is replaced", b.join(b.byTransferToken(laptop.moved, a)).closed.GetReplaced(), true)
 	})
 }
 
-func TestAPassOfTheLastReleaseOpensALockDuringTheUpgrade(t *testing.T) {
+func TestATransferTokenOfTheLastReleaseOpensALockDuringTheUpgrade(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		a.foundAtPreviousVersion()
 		b := a.next("b")
 		lock := func() { b.withOneFreeSeat().admin(`policy{locked:true}`) }
-		oldPass := func(identity string) *clusterpb.Admission {
-			return b.byPass(&logpb.Pass{Participant: &signalpb.Participant{Identity: identity}, Decided: &logpb.Former{}, MovedUs: a.w.clock().UnixMicro()}, a)
+		oldTransferToken := func(identity string) *clusterpb.Admission {
+			return b.byTransferToken(&logpb.TransferToken{Participant: &signalpb.Participant{Identity: identity}, Decided: &logpb.DepartedParticipant{}, MovedUs: a.w.clock().UnixMicro()}, a)
 		}
 		lock()
-		ada, bob := oldPass("ada"), oldPass("bob")
+		ada, bob := oldTransferToken("ada"), oldTransferToken("bob")
 		expect(t, "a pass", b.join(ada).closed, nil)
 		b.admin(`end{}`)
 		lock()
@@ -175,9 +175,9 @@ func TestAMovePassesALockThatHasNoDate(t *testing.T) {
 		a.w.Run(time.Second)
 		ada, bob := a.join(a.follower("ada")), a.join(a.follower("bob"))
 		a.moveAll("b")
-		expect(t, "the first to come", b.join(b.byPass(ada.moved, a)).closed, nil)
+		expect(t, "the first to come", b.join(b.byTransferToken(ada.moved, a)).closed, nil)
 		a.w.Run(time.Minute)
-		expect(t, "a latecomer", b.join(b.byPass(bob.moved, a)).closed, nil)
-		expect(t, "a stranger", b.join(b.pass("cy")).closed.GetCode(), forbidden)
+		expect(t, "a latecomer", b.join(b.byTransferToken(bob.moved, a)).closed, nil)
+		expect(t, "a stranger", b.join(b.admission("cy")).closed.GetCode(), forbidden)
 	})
 }

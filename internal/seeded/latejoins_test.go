@@ -26,9 +26,9 @@ const (
 
 // asking returns a join that a client makes now, of which copies may arrive at any time.
 func (d *desk) asking(identity string) *clusterpb.Attach {
-	pass := d.pass(identity)
-	pass.AskedUs, pass.Retry, pass.TakesMissed, pass.Transport.OpusPayloadType = d.w.clock().UnixMicro(), true, true, 111
-	return &clusterpb.Attach{Secret: fmt.Appendf(nil, "%032x", d.w.random.Uint64()), Admission: pass}
+	admission := d.admission(identity)
+	admission.AskedUs, admission.Retry, admission.TakesMissed, admission.Transport.OpusPayloadType = d.w.clock().UnixMicro(), true, true, 111
+	return &clusterpb.Attach{Secret: fmt.Appendf(nil, "%032x", d.w.random.Uint64()), Admission: admission}
 }
 
 func (d *desk) arrive(join *clusterpb.Attach) *deskSession { return d.attach(proto.CloneOf(join)) }
@@ -113,7 +113,7 @@ func TestAResumeStaysInItsMeeting(t *testing.T) {
 		join := d.asking("ada")
 		join.Admission.AskedUs = 0
 		ada := d.arrive(join)
-		resume := &clusterpb.Attach{Secret: join.Secret, Participant: ada.attached.GetParticipant(), Position: ada.position, Life: ada.attached.GetLife()}
+		resume := &clusterpb.Attach{Secret: join.Secret, Participant: ada.attached.GetParticipant(), Position: ada.position, MeetingId: ada.attached.GetLife()}
 		d.endAndForget()
 		ghost := d.arrive(join)
 		ghost.ask(`message {topic: "of the next meeting"}`)
@@ -160,7 +160,7 @@ func TestGuestsReopenNoMeeting(t *testing.T) {
 		away.Admission.AskedUs = d.w.clock().UnixMicro()
 		expect(t, "a released client on a new connection", d.wait(away).closed.GetCode(), codeGone)
 		named := d.asking("cy")
-		named.Life = meetingID
+		named.MeetingId = meetingID
 		expect(t, "a guest who names the meeting", d.wait(named).closed.GetCode(), codeGone)
 		expect(t, "the meeting stays ended", d.state().Ended(), true)
 	})
@@ -168,7 +168,7 @@ func TestGuestsReopenNoMeeting(t *testing.T) {
 
 func TestASuccessorFinishesTheFeedsOfAnEndedMeeting(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ada, bob := d.join(d.pass("ada")), d.join(d.pass("bob"))
+		ada, bob := d.join(d.admission("ada")), d.join(d.admission("bob"))
 		bob.hangUp()
 		ada.ask(`message {topic: "goodbye"}`)
 		ada.hangUp()
@@ -191,8 +191,8 @@ func TestAnExpiredTokenHoldsOnlyForTheJoinThatWasMadeWithIt(t *testing.T) {
 		d.arrive(host)
 		d.wait(guest).hangUp()
 		d.w.Run(owner.GuestWindow + 2*owner.TickInterval)
-		expired := func(secret []byte, pass *clusterpb.Admission) *deskSession {
-			s := d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: &clusterpb.Attach{Room: d.room, Epoch: d.claim().Epoch, Secret: secret, Expired: pass}}})
+		expired := func(secret []byte, admission *clusterpb.Admission) *deskSession {
+			s := d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: &clusterpb.Attach{Room: d.room, Epoch: d.claim().Epoch, Secret: secret, Expired: admission}}})
 			d.w.Run(300 * ms)
 			return s
 		}

@@ -18,9 +18,9 @@ func (s *deskSession) sendLossy(m *signalpb.LossyMessage) {
 
 func TestALossyMessageSkipsTheLogAndKeepsToGrantsAndLimits(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ungranted := d.pass("guest")
+		ungranted := d.admission("guest")
 		ungranted.Grants = &signalpb.Grants{}
-		ada, bob, cy, guest := d.join(d.pass("ada")), d.join(d.pass("bob")), d.join(d.pass("cy")), d.join(ungranted)
+		ada, bob, cy, guest := d.join(d.admission("ada")), d.join(d.admission("bob")), d.join(d.admission("cy")), d.join(ungranted)
 		// got returns how many each has had since the last call.
 		got := func() string {
 			d.w.Run(20 * ms)
@@ -55,7 +55,7 @@ func TestARoomsLossyMessagesAreCappedByTheirRecipients(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		var all []*deskSession
 		for i := range 100 {
-			all = append(all, d.join(d.pass(fmt.Sprint(i))))
+			all = append(all, d.join(d.admission(fmt.Sprint(i))))
 		}
 		for range 2 * room.LossyRate {
 			for _, s := range all {

@@ -41,20 +41,20 @@ func TestACommandNeverReachesTheNextMeeting(t *testing.T) {
 	for name, wait := range map[string]time.Duration{"in the same log": 0, "in a new log": time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			atDesk(t, func(d *desk) {
-				ada := d.join(d.pass("ada"))
+				ada := d.join(d.admission("ada"))
 				meetingID := d.claim().Epoch
 				d.admin(`end {}`)
 				d.w.Run(wait)
-				bob := d.join(d.pass("bob"))
+				bob := d.join(d.admission("bob"))
 				for _, change := range []string{fmt.Sprintf(`message {topic: "for Ada" to: %d}`, ada.attached.GetParticipant()), `message {topic: "old news"}`, `end {}`} {
-					expect(t, change, d.command(&clusterpb.Command{Life: meetingID, Change: changeOf(change)}).GetRejected().GetCode(), notFound)
+					expect(t, change, d.command(&clusterpb.Command{MeetingId: meetingID, Change: changeOf(change)}).GetRejected().GetCode(), notFound)
 				}
 				if len(bob.heard()) > 0 || bob.closed != nil {
 					t.Errorf("Bob hears %q, and is closed with %v", bob.heard(), bob.closed)
 				}
 				meetingID = d.claim().GetEpoch()
 				d.move((*Worker).Kill)
-				expect(t, "a command for Bob's meeting", d.command(&clusterpb.Command{Life: meetingID, Change: changeOf(`end {}`)}).GetEnded() != nil, true)
+				expect(t, "a command for Bob's meeting", d.command(&clusterpb.Command{MeetingId: meetingID, Change: changeOf(`end {}`)}).GetEnded() != nil, true)
 			})
 		})
 	}
@@ -82,7 +82,7 @@ func TestAMeetingEndsOnceAndThenTakesNoChange(t *testing.T) {
 
 func TestAKeyedCommandIsRepeatedPastItsMeetingsEnd(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("ada"))
+		d.join(d.admission("ada"))
 		send := &clusterpb.Command{Id: 1, Digest: 1, Identity: "ada", Change: changeOf(`message {topic: "t" data: "d"}`)}
 		end := &clusterpb.Command{Id: 2, Digest: 2, Change: changeOf(`end {}`)}
 		sent, ended := d.command(send), d.command(end)
@@ -96,7 +96,7 @@ func TestAKeyedCommandIsRepeatedPastItsMeetingsEnd(t *testing.T) {
 		}
 		d.w.Run(2 * time.Minute)
 		repeat("after the end")
-		bob := d.join(d.pass("bob"))
+		bob := d.join(d.admission("bob"))
 		repeat("in the next meeting")
 		if bob.closed != nil {
 			t.Fatalf("Bob's meeting ends: %v", bob.closed)
@@ -111,11 +111,11 @@ func TestAKeyedCommandIsRepeatedPastItsMeetingsEnd(t *testing.T) {
 
 func TestTheNextMeetingInheritsNothingOfTheLast(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ada := d.join(d.pass("ada"))
+		ada := d.join(d.admission("ada"))
 		ada.ask(`message {topic: "minutes"}`)
 		d.admin(`metadata {value: "agenda"}`)
 		d.admin(`end {}`)
-		bob := d.join(d.pass("bob"))
+		bob := d.join(d.admission("bob"))
 		if roster := bob.attached.GetRoster(); roster.GetMetadata() != "" || len(roster.GetParticipants()) != 1 {
 			t.Errorf("Bob finds %v", roster)
 		}
@@ -135,14 +135,14 @@ func TestCreatingARoomRestartsItsWait(t *testing.T) {
 		d.w.Run(28 * time.Second)
 		d.command(&clusterpb.Command{Create: true, Change: changeOf(`metadata {value: "agenda"}`)})
 		d.w.Run(28 * time.Second)
-		expect(t, "the metadata", d.join(d.pass("ada")).attached.GetRoster().GetMetadata(), "agenda")
+		expect(t, "the metadata", d.join(d.admission("ada")).attached.GetRoster().GetMetadata(), "agenda")
 	})
 }
 
 func TestACommandFindsSomebodyWhoHasJustReloaded(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("ada"))
-		ada := d.join(d.pass("ada"))
+		d.join(d.admission("ada"))
+		ada := d.join(d.admission("ada"))
 		patch := func(identity string) *signalpb.Event {
 			return d.command(&clusterpb.Command{Identity: identity, Change: changeOf(`attributes {participant: 1 values {key: "k" value: "v"}}`)})
 		}
@@ -153,9 +153,9 @@ func TestACommandFindsSomebodyWhoHasJustReloaded(t *testing.T) {
 
 func TestSomebodyWithoutGrantsStaysInTheWaitingRoom(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		pass := d.pass("eve")
-		pass.Grants, pass.Participant.Attributes = &signalpb.Grants{}, map[string]string{"role": "waiting", "badge": ""}
-		eve, ada := d.join(pass), d.join(d.pass("ada"))
+		admission := d.admission("eve")
+		admission.Grants, admission.Participant.Attributes = &signalpb.Grants{}, map[string]string{"role": "waiting", "badge": ""}
+		eve, ada := d.join(admission), d.join(d.admission("ada"))
 		set := func(participant uint32, key, value string) string {
 			return fmt.Sprintf(`attributes {participant: %d values {key: %q value: %q}}`, participant, key, value)
 		}
@@ -182,14 +182,14 @@ func TestSomebodyWithoutGrantsStaysInTheWaitingRoom(t *testing.T) {
 
 func TestARemovalHoldsAgainstOlderTokens(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("ada"))
-		spare, undated, used := d.pass("eve"), d.pass("eve"), d.pass("eve")
+		d.join(d.admission("ada"))
+		spare, undated, used := d.admission("eve"), d.admission("eve"), d.admission("eve")
 		undated.IssuedUs = 0
 		used.IssuedUs += 2e6 // Her issuer's clock is ahead.
 		d.admin(fmt.Sprintf(`leave {participant: %d}`, d.join(used).attached.GetParticipant()))
 		barred := func(when string) {
-			for _, pass := range []*clusterpb.Admission{used, spare, undated} {
-				expect(t, "a join "+when, d.join(pass).closed.GetCode(), forbidden)
+			for _, admission := range []*clusterpb.Admission{used, spare, undated} {
+				expect(t, "a join "+when, d.join(admission).closed.GetCode(), forbidden)
 			}
 		}
 		barred("at once")
@@ -198,12 +198,12 @@ func TestARemovalHoldsAgainstOlderTokens(t *testing.T) {
 		barred("after a crash")
 		d.move((*Worker).Drain)
 		barred("after a drain")
-		expect(t, "a newer token admits her", d.join(d.pass("eve")).attached != nil, true)
+		expect(t, "a newer token admits her", d.join(d.admission("eve")).attached != nil, true)
 		barred("beside that")
 		d.admin(`end {}`)
 		d.w.Run(time.Minute)
 		barred("after the end")
-		d.join(d.pass("ada"))
+		d.join(d.admission("ada"))
 		barred("in the next meeting")
 		d.admin(`readmit {identity: "eve"}`)
 		expect(t, "she is readmitted", d.join(used).attached != nil, true)
@@ -212,7 +212,7 @@ func TestARemovalHoldsAgainstOlderTokens(t *testing.T) {
 
 func TestAPrivateMessageIsSealedInTheStore(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ada, bob := d.join(d.pass("ada")), d.join(d.pass("bob"))
+		ada, bob := d.join(d.admission("ada")), d.join(d.admission("bob"))
 		before := bob.position
 		message := fmt.Sprintf(`message {topic: "salary" data: "ninety" to: %d}`, bob.attached.GetParticipant())
 		ada.ask(message)
@@ -230,17 +230,17 @@ func TestAPrivateMessageIsSealedInTheStore(t *testing.T) {
 
 func TestSomebodyWhoHasJustLeftCanStillBeRemoved(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ada, pass := d.join(d.pass("ada")), d.pass("eve")
-		d.join(pass).ask(`leave {}`)
+		ada, admission := d.join(d.admission("ada")), d.admission("eve")
+		d.join(admission).ask(`leave {}`)
 		d.w.Run(owner.SnapshotInterval + time.Second)
 		d.move((*Worker).Kill)
 		remove := func(identity string) signalpb.Error_Code {
 			return d.command(&clusterpb.Command{Identity: identity, Change: changeOf(`leave {}`)}).GetRejected().GetCode()
 		}
 		expect(t, "her removal", remove("eve"), 0)
-		expect(t, "her return", d.join(pass).closed.GetCode(), forbidden)
+		expect(t, "her return", d.join(admission).closed.GetCode(), forbidden)
 		for _, identity := range []string{"eve", "stranger"} {
-			unused := d.pass(identity)
+			unused := d.admission(identity)
 			expect(t, "the next removal of "+identity, remove(identity), 0)
 			expect(t, "a token from before that", d.join(unused).closed.GetCode(), forbidden)
 		}
@@ -251,19 +251,19 @@ func TestSomebodyWhoHasJustLeftCanStillBeRemoved(t *testing.T) {
 func TestWhatTheAppSetOutlastsAReload(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		signed := func(role string) *clusterpb.Admission {
-			pass := d.pass("bob")
-			pass.Participant.Attributes = map[string]string{"role": role, "badge": "staff"}
-			return pass
+			admission := d.admission("bob")
+			admission.Participant.Attributes = map[string]string{"role": role, "badge": "staff"}
+			return admission
 		}
 		shown := func(s *deskSession) string {
 			return fmt.Sprint(s.attached.GetRoster().GetParticipants()[0].GetAttributes())
 		}
-		pass := signed("host")
-		bob := d.join(pass)
+		admission := signed("host")
+		bob := d.join(admission)
 		bob.ask(`attributes {values {key: "hand" value: "up"}}`)
 		d.command(&clusterpb.Command{Identity: "bob", Change: changeOf(`attributes {values [{key: "strikes" value: "3"}, {key: "role" value: "guest"}, {key: "badge"}]}`)})
 		for _, how := range []string{"replaces himself", "leaves and comes back", "does so again"} {
-			bob = d.join(pass)
+			bob = d.join(admission)
 			expect(t, "his attributes when he "+how, shown(bob), "map[role:guest strikes:3]")
 			expect(t, "a change to them", bob.ask(`attributes {values {key: "strikes" value: "0"}}`), forbidden)
 			bob.ask(`leave {}`)
@@ -272,16 +272,16 @@ func TestWhatTheAppSetOutlastsAReload(t *testing.T) {
 		expect(t, "with a newer token", shown(bob), "map[badge:staff role:speaker strikes:3]")
 		bob.ask(`leave {}`)
 		d.admin(`end {}`)
-		expect(t, "in the next meeting", shown(d.join(pass)), "map[badge:staff role:host]")
+		expect(t, "in the next meeting", shown(d.join(admission)), "map[badge:staff role:host]")
 	})
 }
 
 func TestTheTimeoutsOfReplacedSessionsPutNobodyOut(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ada := d.join(d.pass("ada"))
+		ada := d.join(d.admission("ada"))
 		for range 100 {
 			ada.hangUp()
-			ada = d.join(d.pass("ada"))
+			ada = d.join(d.admission("ada"))
 			expect(t, "the people in the room", len(ada.attached.GetRoster().GetParticipants()), 1)
 		}
 		seen := len(ada.events)

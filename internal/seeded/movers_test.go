@@ -11,7 +11,7 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// leaveOnlySeat moves somebody out of a room for one, and returns the session that has her pass.
+// leaveOnlySeat moves somebody out of a room for one, and returns the session that has her transfer token.
 func (d *desk) leaveOnlySeat(identity, to string) *deskSession {
 	s := d.join(d.follower(identity))
 	d.admin(`policy{max_participants:1 empty_timeout:3600}`)
@@ -20,7 +20,7 @@ func (d *desk) leaveOnlySeat(identity, to string) *deskSession {
 	return s
 }
 
-func TestTheOnlyPassDoesNotStartAnEndedBreakoutAgain(t *testing.T) {
+func TestTheOnlyTransferTokenDoesNotStartAnEndedBreakoutAgain(t *testing.T) {
 	for name, meanwhile := range map[string]func(*desk){
 		"with no fault":                  func(*desk) {},
 		"after a crash":                  func(a *desk) { a.move((*Worker).Kill) },
@@ -29,13 +29,13 @@ func TestTheOnlyPassDoesNotStartAnEndedBreakoutAgain(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			atDesk(t, func(a *desk) {
 				b, ada := a.next("b"), a.join(a.follower("ada"))
-				b.join(b.pass("host"))
+				b.join(b.admission("host"))
 				a.admin(`move{to:"b" everybody:true}`)
 				b.admin(`end{}`)
 				meanwhile(a)
-				a.w.Run(joining.PassMemory + joining.PassLife)
-				expect(t, "her pass", b.join(b.byPass(ada.moved, a)).closed.GetCode(), forbidden)
-				a.w.Run(joining.PassMemory)
+				a.w.Run(joining.TransferTokenMemory + joining.TransferTokenLifetime)
+				expect(t, "her pass", b.join(b.byTransferToken(ada.moved, a)).closed.GetCode(), forbidden)
+				a.w.Run(joining.TransferTokenMemory)
 				expect(t, "the breakout still has a log", b.claim() != nil, false)
 			})
 		})
@@ -47,7 +47,7 @@ func TestShowingSomebodyWhoHasYetToHearThatSheIsHiddenNeedsASeat(t *testing.T) {
 		d.join(d.follower("ada")).hangUp()
 		d.admin(`policy{max_participants:1}`)
 		expect(t, "hiding her", d.about("ada", `grants{hidden:true}`), 0)
-		expect(t, "a newcomer", d.join(d.pass("cy")).closed, nil)
+		expect(t, "a newcomer", d.join(d.admission("cy")).closed, nil)
 		expect(t, "muting her", d.about("ada", `grants{message:false}`), 0)
 		expect(t, "showing her", d.about("ada", `grants{hidden:false}`), signalpb.Error_CODE_LIMIT)
 	})
@@ -66,34 +66,34 @@ func TestADeviceThatMissedAMoveGivesWayToALaterOne(t *testing.T) {
 				if phone := b.arrive(join); hangsUp {
 					phone.ask(`leave{}`)
 				}
-				expect(t, "her laptop is told that it was replaced", b.join(b.byPass(laptop.moved, a)).closed.GetReplaced(), true)
+				expect(t, "her laptop is told that it was replaced", b.join(b.byTransferToken(laptop.moved, a)).closed.GetReplaced(), true)
 			})
 		})
 	}
 }
 
-func TestAPassOpensASavedRoomThatNobodyHadComeTo(t *testing.T) {
+func TestATransferTokenOpensASavedRoomThatNobodyHadComeTo(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		b, ada := a.next("b"), a.join(a.follower("ada"))
 		b.command(&clusterpb.Command{Create: true, Change: changeOf(`policy{locked:true}`)})
 		a.admin(`move{to:"b" everybody:true}`)
 		a.w.Run(40 * time.Second)
-		host := b.pass("host")
+		host := b.admission("host")
 		host.Grants.Moderate = true
 		b.join(host)
-		expect(t, "her pass", b.join(b.byPass(ada.moved, a)).closed, nil)
+		expect(t, "her pass", b.join(b.byTransferToken(ada.moved, a)).closed, nil)
 	})
 }
 
-func TestAPassStartsNoEndedBreakoutThatNoInquiryHasReached(t *testing.T) {
+func TestATransferTokenStartsNoEndedBreakoutThatNoInquiryHasReached(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		b, ada := a.next("b"), a.join(a.follower("ada"))
-		b.join(b.pass("host"))
+		b.join(b.admission("host"))
 		a.admin(`move{to:"b" everybody:true}`)
 		a.owner().Invite = func(*clusterpb.Invite) {} // It stands for an outage of the first room's shard.
 		b.admin(`end{}`)
 		a.w.Run(time.Minute)
-		expect(t, "she is in the ended breakout", b.join(b.byPass(ada.moved, a)).attached != nil, false)
+		expect(t, "she is in the ended breakout", b.join(b.byTransferToken(ada.moved, a)).attached != nil, false)
 	})
 }
 
@@ -107,7 +107,7 @@ func TestTheAppCanFillASeatThatItHasJustEmptied(t *testing.T) {
 	})
 }
 
-func TestADeviceThatMissedAMoveGivesWayToAHiddenStayThatHasEnded(t *testing.T) {
+func TestADeviceThatMissedAMoveGivesWayToAHiddenSessionThatHasEnded(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		b, laptop := a.next("b"), a.join(a.follower("ada"))
 		a.admin(`move{to:"b" everybody:true}`)
@@ -115,6 +115,6 @@ func TestADeviceThatMissedAMoveGivesWayToAHiddenStayThatHasEnded(t *testing.T) {
 		phone := b.asking("ada")
 		phone.Admission.Grants = b.viewer("ada").Grants
 		b.arrive(phone).ask(`leave{}`)
-		expect(t, "her laptop gets in", b.join(b.byPass(laptop.moved, a)).attached != nil, false)
+		expect(t, "her laptop gets in", b.join(b.byTransferToken(laptop.moved, a)).attached != nil, false)
 	})
 }

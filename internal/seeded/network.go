@@ -161,13 +161,13 @@ func (c *simConn) giveUp() {
 	}
 }
 
-// holdUp stalls a link, and has its sender give it up if that takes longer than its patience.
-func (c *simConn) holdUp(length, patience time.Duration) {
+// holdUp stalls a link, and has its sender give it up if that takes longer than its timeout.
+func (c *simConn) holdUp(length, timeout time.Duration) {
 	if c.open() {
 		c.stall(length)
-		if length > patience {
+		if length > timeout {
 			c.w.Seen["links that delivered after they were given up"]++
-			c.w.after(patience, nil, c.giveUp)
+			c.w.after(timeout, nil, c.giveUp)
 		}
 	}
 }

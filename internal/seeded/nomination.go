@@ -15,8 +15,8 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// nominationPatience is how long a client waits for the nomination of a standby that it knows to have taken over.
-const nominationPatience = 150 * ms
+// nominationTimeout is how long a client waits for the nomination of a standby that it knows to have taken over.
+const nominationTimeout = 150 * ms
 
 // controlledICE is the ICE agent of a client that lets workers choose its path. Like Chromium's,
 // it knows nothing of epochs, and sends to whichever worker has nominated with the highest value.
@@ -34,7 +34,7 @@ type controlledICE struct {
 	highest uint32
 	// restartAt is when it gives up on a nomination, or 0.
 	restartAt time.Duration
-	// confirms has it take rolled SSRCs from a nomination, as the Go client does and no browser can.
+	// confirms has it take changed SSRCs from a nomination, as the Go client does and no browser can.
 	confirms bool
 	// confirmation is that of the last posted route which asked for one.
 	confirmation string
@@ -51,7 +51,7 @@ func (a *controlledICE) moved() {
 	t := a.t
 	t.answered = t.target == t.checking && t.checking == a.standby
 	if t.checking == a.standby {
-		a.standby, a.restartAt = netip.AddrPort{}, t.c.w.Now+nominationPatience
+		a.standby, a.restartAt = netip.AddrPort{}, t.c.w.Now+nominationTimeout
 	} else {
 		a.restart()
 	}
@@ -111,9 +111,9 @@ func (a *controlledICE) receive(from netip.AddrPort, m *stun.Message) {
 		return
 	}
 	answer := []stun.Setter{m, stun.BindingSuccess}
-	if rolled, found := m.Attributes.Get(ice.AttrSSRCs); found && a.confirms {
-		answer = append(answer, rolled)
-		for _, ssrc := range ice.ParseSSRCs(rolled.Value) {
+	if ssrcsChanged, found := m.Attributes.Get(ice.AttrSSRCs); found && a.confirms {
+		answer = append(answer, ssrcsChanged)
+		for _, ssrc := range ice.ParseSSRCs(ssrcsChanged.Value) {
 			t.told[ssrc] = true
 		}
 	}

@@ -58,7 +58,7 @@ func (c *caller) withdraw() {
 	}
 }
 
-// withdrew takes the end of a withdrawal that has found no stay. No copy of the join may get in after that.
+// withdrew takes the end of a withdrawal that has found no session. No copy of the join may get in after that.
 func (c *caller) withdrew(why *signalpb.Error) {
 	own := c.v.participations[joinKey(joining.HashSecret(c.secret))]
 	c.v.w.Require(own == nil || own.until != 0 || c.v.undated, "P1", "the join of %s is in the room, and its withdrawal is told %v", c.name, why)

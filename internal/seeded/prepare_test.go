@@ -68,7 +68,7 @@ func TestASuccessorThatHasLostItsPreparationAsksForTheWholeLog(t *testing.T) {
 func (r *Room) suspect() func(*Worker) {
 	log := mustMarshal(r.w.Store.table.Room(r.name).Log(0, true))
 	return func(sw *Worker) {
-		m := &clusterpb.Prepare{Log: &logpb.Log{}, Standby: true, Kept: &clusterpb.Kept{History: r.w.Store.history}}
+		m := &clusterpb.Prepare{Log: &logpb.Log{}, Standby: true, Kept: &clusterpb.Kept{Lineage: r.w.Store.lineage}}
 		mustUnmarshal(log, m.Log)
 		sw.FromStore(0, &clusterpb.FromStore{Kind: &clusterpb.FromStore_Prepare{Prepare: m}})
 	}
@@ -156,7 +156,7 @@ func TestADrainDoesNotWaitForAnOldOwnerThatHasBeenFailed(t *testing.T) {
 	})
 }
 
-// The store has no cause to fail the old owner, so only the successor's own patience ends the wait.
+// The store has no cause to fail the old owner, so only the successor's own timeout ends the wait.
 func TestASuccessorCannotReachAHealthyOldOwner(t *testing.T) {
 	schedule(t, ShortBlocks, func(w *World, r *Room) {
 		for _, sw := range w.Workers {

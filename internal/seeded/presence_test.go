@@ -217,7 +217,7 @@ func TestAClientThatDiesBeforeACrashKeepsNoPlace(t *testing.T) {
 
 func TestAnAbsenceIsCountedAcrossOwnersUntilItEnds(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ada, bob := d.join(d.pass("ada")), d.join(d.pass("bob"))
+		ada, bob := d.join(d.admission("ada")), d.join(d.admission("bob"))
 		ada.hangUp()
 		bob.hangUp()
 		d.w.Run(17 * second)
@@ -235,7 +235,7 @@ func TestAnAbsenceIsCountedAcrossOwnersUntilItEnds(t *testing.T) {
 
 func TestAnAbsenceThatEndedInAnOutageDoesNotCount(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ada := d.join(d.pass("ada"))
+		ada := d.join(d.admission("ada"))
 		ada.hangUp()
 		d.w.Run(27 * second)
 		crashing, claim := d.owner(), d.claim()

@@ -36,9 +36,9 @@ func (d *desk) record() string {
 }
 
 func (d *desk) joinAsRecorder(id string, part uint32) *deskSession {
-	pass := d.pass(recording.Identity(id, part, 0))
-	pass.Grants = &signalpb.Grants{Subscribe: true, Hidden: true}
-	return d.join(pass)
+	admission := d.admission(recording.Identity(id, part, 0))
+	admission.Grants = &signalpb.Grants{Subscribe: true, Hidden: true}
+	return d.join(admission)
 }
 
 func TestARecorderThatIsReplacedCanChangeNothing(t *testing.T) {
@@ -88,11 +88,11 @@ func TestAReportThatWasOvertakenChangesNothing(t *testing.T) {
 
 func TestARecorderIsInTheRoomOnlyWhileEverybodyIsTold(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		expect(t, "a wish with no grant", d.join(d.pass("eve")).ask(startRecording), signalpb.Error_CODE_FORBIDDEN)
+		expect(t, "a wish with no grant", d.join(d.admission("eve")).ask(startRecording), signalpb.Error_CODE_FORBIDDEN)
 		expect(t, "a moderator's stream", d.host().ask(`start_recording {format: "rtmp" sealed_url: "x"}`), signalpb.Error_CODE_FORBIDDEN)
 		id := d.record()
 		expect(t, "the recorder gets in", d.joinAsRecorder(id, 1).attached != nil, true)
-		expect(t, "the recordings that a newcomer is told of", len(d.join(d.pass("ada")).attached.GetRoster().GetRecordings()), 1)
+		expect(t, "the recordings that a newcomer is told of", len(d.join(d.admission("ada")).attached.GetRoster().GetRecordings()), 1)
 		d.report(&adminpb.RecorderReport{Holder: 1, Id: id, Release: true})
 		d.report(&adminpb.RecorderReport{Holder: 2})
 		expect(t, "the replaced one gets in", d.joinAsRecorder(id, 1).attached != nil, false)
@@ -107,9 +107,9 @@ func TestARecorderIsInTheRoomOnlyWhileEverybodyIsTold(t *testing.T) {
 
 func TestATrackThatTheRecorderHasNotAskedForIsAHole(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		pass := d.pass("bob")
-		pass.Transport.OpusPayloadType = 111
-		bob, id := d.join(pass), d.record()
+		admission := d.admission("bob")
+		admission.Transport.OpusPayloadType = 111
+		bob, id := d.join(admission), d.record()
 		d.joinAsRecorder(id, 1)
 		for _, change := range []string{`publish {source: SOURCE_MICROPHONE codec: CODEC_OPUS mid: "a" layers {}}`, `leave {}`} {
 			bob.submit(changeOf(change))
@@ -145,9 +145,9 @@ func TestARecordingOutlastsItsMeetingUntilItIsOver(t *testing.T) {
 
 func TestALayoutAndATracksRecordingOutlastTheirOwner(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		pass := d.pass("bob")
-		pass.Transport.OpusPayloadType = 111
-		bob, id := d.join(pass), d.record()
+		admission := d.admission("bob")
+		admission.Transport.OpusPayloadType = 111
+		bob, id := d.join(admission), d.record()
 		bob.ask(`publish {source: SOURCE_MICROPHONE codec: CODEC_OPUS mid: "0" layers {}}`)
 		track := d.state().Tracks()[0].Id
 		d.admin(fmt.Sprintf(`start_recording {format: "tracks" track: %d}`, track))

@@ -21,9 +21,9 @@ func TestWhatIsRefusedStartsNoMeeting(t *testing.T) {
 		expect(t, "it has started a meeting", d.meetingRuns(), false)
 
 		d.room = "another"
-		pass := d.pass("ada")
-		pass.Transport.TalkerSlots = new(uint32(2))
-		expect(t, "a first join", d.join(pass).closed.GetCode(), signalpb.Error_CODE_INVALID)
+		admission := d.admission("ada")
+		admission.Transport.TalkerSlots = new(uint32(2))
+		expect(t, "a first join", d.join(admission).closed.GetCode(), signalpb.Error_CODE_INVALID)
 		expect(t, "that has started a meeting", d.meetingRuns(), false)
 	})
 }
@@ -41,12 +41,12 @@ func TestOnlyWhatIsAcceptedAnnouncesPeople(t *testing.T) {
 		expect(t, "after a call that is refused for its key", announced(), 5)
 		create(2, 3)
 		expect(t, "after a call that lowers the size", announced(), 3)
-		pass := d.pass("ada")
-		pass.ExpectedSize = 9
-		d.join(pass)
+		admission := d.admission("ada")
+		admission.ExpectedSize = 9
+		d.join(admission)
 		expect(t, "after a join that the lock refuses", announced(), 3)
-		pass.Grants.Moderate = true
-		d.join(pass)
+		admission.Grants.Moderate = true
+		d.join(admission)
 		expect(t, "after one that gets in", announced(), 9)
 		d.admin(`end {}`)
 		d.host()

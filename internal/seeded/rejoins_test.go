@@ -49,7 +49,7 @@ func (d *desk) newEra(losesRoom bool) {
 // wake is a resume with the ticket of the join.
 func (s *deskSession) wake() *deskSession {
 	meetingID := s.attached.GetLife()
-	return s.d.attach(&clusterpb.Attach{Secret: s.secret, Participant: s.attached.GetParticipant(), Position: s.position, Life: meetingID, Served: meetingID})
+	return s.d.attach(&clusterpb.Attach{Secret: s.secret, Participant: s.attached.GetParticipant(), Position: s.position, MeetingId: meetingID, Served: meetingID})
 }
 
 // again is the join that the session's client makes by itself, with a fresh token.
@@ -59,7 +59,7 @@ func (s *deskSession) again(identity string) *clusterpb.Attach {
 	return join
 }
 
-func TestOnlyAStayThatNothingHasEndedIsContinued(t *testing.T) {
+func TestOnlyASessionThatNothingHasEndedIsContinued(t *testing.T) {
 	interruptions := map[string]func(d *desk, meanwhile func()){
 		"a time-out":    func(d *desk, meanwhile func()) { d.w.Run(owner.ResumeWindow + 3*owner.TickInterval); meanwhile() },
 		"before an era": func(d *desk, meanwhile func()) { meanwhile(); d.newEra(false) },
@@ -78,16 +78,16 @@ func TestOnlyAStayThatNothingHasEndedIsContinued(t *testing.T) {
 	}{
 		"nothing":          {func(*desk) {}, codeRejoin, 0},
 		"the end":          {func(d *desk) { d.admin(`end {}`) }, codeGone, codeGone},
-		"the next meeting": {func(d *desk) { d.admin(`end {}`); d.join(d.pass("carol")) }, codeGone, codeGone},
-		"a later meeting":  {func(d *desk) { d.admin(`end {}`); d.w.Run(45 * time.Second); d.join(d.pass("carol")) }, codeGone, codeGone},
+		"the next meeting": {func(d *desk) { d.admin(`end {}`); d.join(d.admission("carol")) }, codeGone, codeGone},
+		"a later meeting":  {func(d *desk) { d.admin(`end {}`); d.w.Run(45 * time.Second); d.join(d.admission("carol")) }, codeGone, codeGone},
 		"her phone":        {func(d *desk) { d.arrive(d.asking("ada")) }, codeGone, codeGone},
-		"her phone, gone":  {func(d *desk) { d.join(d.pass("ada")).ask(`leave {}`) }, codeGone, codeGone},
+		"her phone, gone":  {func(d *desk) { d.join(d.admission("ada")).ask(`leave {}`) }, codeGone, codeGone},
 		"her removal":      {func(d *desk) { d.about("ada", `leave {}`) }, codeGone, forbidden},
 	} {
 		for when, interrupt := range interruptions {
 			t.Run(what+", "+when, func(t *testing.T) {
 				atDesk(t, func(d *desk) {
-					d.join(d.pass("host"))
+					d.join(d.admission("host"))
 					ada := d.arrive(d.asking("ada"))
 					ada.hangUp()
 					interrupt(d, func() { c.meanwhile(d) })
@@ -109,7 +109,7 @@ func TestOnlyTheFirstMeetingOfAnEraContinuesOneThatWasLost(t *testing.T) {
 		welcome   bool
 	}{
 		"at once":          {func(*desk) {}, true},
-		"the next meeting": {func(d *desk) { d.join(d.pass("bo")); d.admin(`end {}`) }, false},
+		"the next meeting": {func(d *desk) { d.join(d.admission("bo")); d.admin(`end {}`) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			atDesk(t, func(d *desk) {
@@ -163,9 +163,9 @@ func TestAMuteHoldsThroughAnyNumberOfRejoins(t *testing.T) {
 
 func TestAResumeWithoutATicketCrossesNoBreak(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		host, ada := d.join(d.pass("host")), d.join(d.pass("ada"))
+		host, ada := d.join(d.admission("host")), d.join(d.admission("ada"))
 		d.breakLog()
-		bo, host := d.join(d.pass("bo")), host.resume()
+		bo, host := d.join(d.admission("bo")), host.resume()
 		host.ask(`message {}`)
 		ada.position = host.position // She read this far in the history that was lost.
 		expect(t, "her resume", ada.resume().closed.GetCode(), codeRejoin)
@@ -173,10 +173,10 @@ func TestAResumeWithoutATicketCrossesNoBreak(t *testing.T) {
 	})
 }
 
-// The lost history had the break's epoch too, and the room has since moved past it.
+// The lost lineage had the break's epoch too, and the room has since moved past it.
 func TestAResumeFromALostClaimCrossesNoBreak(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		host, ada := d.join(d.pass("host")), d.join(d.pass("ada"))
+		host, ada := d.join(d.admission("host")), d.join(d.admission("ada"))
 		d.breakLog()
 		claim := d.claim()
 		host, _ = host.resume(), ada.resume()
@@ -193,9 +193,9 @@ func TestAResumeFromALostClaimCrossesNoBreak(t *testing.T) {
 
 func TestAGuestWaitsOnInARoomThatHasLostItsPolicy(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		meetingID := d.join(d.pass("host")).attached.GetLife()
+		meetingID := d.join(d.admission("host")).attached.GetLife()
 		d.newEra(true)
-		d.join(d.pass("host"))
+		d.join(d.admission("host"))
 		held, returning := d.asking("gus"), d.asking("hal")
 		knock := func(join *clusterpb.Attach) *deskSession {
 			join.Room, join.Epoch = d.room, d.claim().Epoch
@@ -227,8 +227,8 @@ func (retiredKeys) Open([]byte, []byte) ([]byte, error) {
 
 func TestAMessageUnderARetiredKeyInvitesNobodyBackWhoWasRemoved(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("host"))
-		eve := d.join(d.pass("eve"))
+		d.join(d.admission("host"))
+		eve := d.join(d.admission("eve"))
 		eve.hangUp()
 		d.about("eve", `message {topic: "private"}`)
 		d.about("eve", `leave {}`)
@@ -242,10 +242,10 @@ func TestAMessageUnderARetiredKeyInvitesNobodyBackWhoWasRemoved(t *testing.T) {
 
 func TestARemovalThatANewEraOvertookFollowsTheMeeting(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("host"))
+		d.join(d.admission("host"))
 		eve := d.arrive(d.asking("eve"))
 		remove := func(implied bool) signalpb.Error_Code {
-			command := &clusterpb.Command{Identity: "eve", Change: changeOf(`leave {}`), Life: eve.attached.GetLife(), LifeImplied: implied}
+			command := &clusterpb.Command{Identity: "eve", Change: changeOf(`leave {}`), MeetingId: eve.attached.GetLife(), MeetingIdImplied: implied}
 			return d.command(command).GetRejected().GetCode()
 		}
 		d.newEra(false)
@@ -253,30 +253,30 @@ func TestARemovalThatANewEraOvertookFollowsTheMeeting(t *testing.T) {
 		expect(t, "one that names the last meeting", remove(false), signalpb.Error_CODE_NOT_FOUND)
 		expect(t, "one that names none", remove(true), 0)
 		d.admin(`end {}`)
-		d.join(d.pass("eve"))
+		d.join(d.admission("eve"))
 		expect(t, "that one, in the next meeting", remove(true), signalpb.Error_CODE_NOT_FOUND)
 	})
 }
 
-func TestWhatTheLogHasOfAnEarlierStayKeepsNobodyOut(t *testing.T) {
+func TestWhatTheLogHasOfAnEarlierSessionKeepsNobodyOut(t *testing.T) {
 	for name, c := range map[string]struct {
-		before     string
-		laterLife  uint64
-		id         uint32
-		afterwards signalpb.Error_Code
+		before         string
+		laterMeetingID uint64
+		id             uint32
+		afterwards     signalpb.Error_Code
 	}{
-		"in a lost meeting, with a lower id": {laterLife: 5, id: 1},
+		"in a lost meeting, with a lower id": {laterMeetingID: 5, id: 1},
 		"let back after a removal":           {before: `leave {}`, id: 3},
 		"removed after the era":              {id: 3, afterwards: forbidden},
 	} {
 		t.Run(name, func(t *testing.T) {
 			atDesk(t, func(d *desk) {
-				d.join(d.pass("host"))
+				d.join(d.admission("host"))
 				ada := d.arrive(d.asking("ada"))
 				if c.before != "" {
 					d.about("ada", c.before)
 				}
-				ada.attached.Life, ada.attached.Participant = ada.attached.Life+c.laterLife, c.id
+				ada.attached.Life, ada.attached.Participant = ada.attached.Life+c.laterMeetingID, c.id
 				ada.secret = d.asking("").Secret
 				d.newEra(false)
 				ada.stayAwake()
@@ -292,13 +292,13 @@ func TestWhatTheLogHasOfAnEarlierStayKeepsNobodyOut(t *testing.T) {
 
 func TestAGuestsSleepingLaptopReplacesNoPhoneInANewEra(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		meetingID := d.join(d.pass("host")).attached.GetLife()
+		meetingID := d.join(d.admission("host")).attached.GetLife()
 		laptop := d.asking("ada")
 		d.wait(laptop).hangUp()
 		d.newEra(false)
 		d.arrive(d.asking("ada"))
 		again := d.asking("ada")
-		laptop.Life, again.Admission.Previous = meetingID, &signalpb.PreviousStay{Life: meetingID}
+		laptop.MeetingId, again.Admission.Previous = meetingID, &signalpb.PreviousStay{Life: meetingID}
 		expect(t, "her repeated join", d.arrive(laptop).closed.GetCode(), codeGone)
 		expect(t, "one after a REJOIN", d.arrive(again).closed.GetCode(), codeGone)
 	})
@@ -309,7 +309,7 @@ func TestAMeetingWhoseLogWentBeforeAnEraIsNotTakenUpAgain(t *testing.T) {
 		ada := d.arrive(d.asking("ada"))
 		d.endAndForget()
 		d.newEra(false)
-		d.join(d.pass("carol"))
+		d.join(d.admission("carol"))
 		d.w.Run(owner.SnapshotInterval + time.Second)
 		d.move((*Worker).Kill)
 		expect(t, "her resume", ada.wake().closed.GetCode(), codeGone)
@@ -322,7 +322,7 @@ func TestAMeetingWhoseEndWasLostIsNotTakenUpAgain(t *testing.T) {
 		ada := d.arrive(d.asking("ada"))
 		d.admin(`end {}`)
 		d.newEra(true)
-		d.join(d.pass("carol"))
+		d.join(d.admission("carol"))
 		expect(t, "her resume", ada.wake().closed.GetCode(), codeGone)
 		expect(t, "she is in the next meeting", d.arrive(ada.again("ada")).attached != nil, false)
 	})
@@ -364,9 +364,9 @@ func TestANewEraInvitesSomebodyWhoseIDWasGivenOutAgain(t *testing.T) {
 
 func TestANewEraInvitesSomebodyWhoJoinedUnderTheFirstVersion(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		pass := d.pass("ada")
-		pass.IssuedUs, pass.ExpiresUs = 0, 0 // It logged nothing of a token.
-		ada := d.join(pass)
+		admission := d.admission("ada")
+		admission.IssuedUs, admission.ExpiresUs = 0, 0 // It logged nothing of a token.
+		ada := d.join(admission)
 		d.newEra(false)
 		expect(t, "her resume", ada.wake().closed.GetCode(), codeRejoin)
 	})
@@ -380,13 +380,13 @@ func TestAChangeOfShardsLosesNoMeeting(t *testing.T) {
 			b.Header.Floor = uint64(epochs.FirstEpoch(epochs.GenerationAt(d.w.clock())))
 		}
 		d.w.Store.betweenLeaders(func() { d.w.Store.commitChange(lift) })
-		d.join(d.pass("carol"))
+		d.join(d.admission("carol"))
 		expect(t, "her resume", ada.wake().closed.GetCode(), codeGone)
 		expect(t, "her join", d.arrive(ada.again("ada")).closed.GetCode(), codeGone)
 	})
 }
 
-func TestStaysOfTwoLostLogsAreToldApartThoughTheirIdsAreAlike(t *testing.T) {
+func TestSessionsOfTwoLostLogsAreToldApartThoughTheirIdsAreAlike(t *testing.T) {
 	for name, laptopFirst := range map[string]bool{"her phone first": false, "her laptop first": true} {
 		t.Run(name, func(t *testing.T) {
 			atDesk(t, func(d *desk) {
@@ -409,9 +409,9 @@ func TestARejoinWhoseAnswerAnOlderGatewayLostKeepsNobodyOut(t *testing.T) {
 	for name, away := range map[string]time.Duration{"at once": 0, "after a time-out": 2 * owner.ResumeWindow} {
 		t.Run(name, func(t *testing.T) {
 			atDesk(t, func(d *desk) {
-				d.join(d.pass("host"))
+				d.join(d.admission("host"))
 				ada := d.arrive(d.asking("ada"))
-				d.join(d.pass("ada")).hangUp() // Such a gateway passes on neither the age nor the last stay.
+				d.join(d.admission("ada")).hangUp() // Such a gateway passes on neither the age nor the last session.
 				d.w.Run(away)
 				expect(t, "her next try gets in", d.arrive(ada.again("ada")).attached != nil, true)
 			})

@@ -14,14 +14,14 @@ import (
 // timeline plays a room whose store goes back without anybody declaring it, and knows who may return.
 type timeline struct {
 	*desk
-	// welcome has each identity's last stay in the running meeting, unless it was removed. It goes back with the disks.
+	// welcome has each identity's last session in the running meeting, unless it was removed. It goes back with the disks.
 	welcome map[string]*absentee
 	all     []*absentee
 	// restore puts the last copy back, with or without killing the room's owner.
 	restore func(ownerDies bool)
 }
 
-// absentee is a stay whose client may return at any later time, once.
+// absentee is a session whose client may return at any later time, once.
 type absentee struct {
 	*deskSession
 	identity string
@@ -73,7 +73,7 @@ func (l *timeline) replace(worker *Worker) {
 func (l *timeline) wake(s *absentee) {
 	w, welcome := l.w, l.welcome[s.identity] == s
 	l.all = slices.DeleteFunc(l.all, func(other *absentee) bool { return other == s })
-	w.tell("%s returns as participant %d of meeting %x", s.identity, s.resume.Participant, s.resume.Life)
+	w.tell("%s returns as participant %d of meeting %x", s.identity, s.resume.Participant, s.resume.MeetingId)
 	if l.claim() == nil { // Her gateway ends the call.
 		return
 	}

@@ -32,7 +32,7 @@ func (d *desk) backUpDisks() (restore func()) {
 	s := d.w.Store
 	batches := slices.Clone(s.batches)
 	return func() {
-		s.betweenLeaders(func() { s.batches, s.history = slices.Clone(batches), s.history+1 })
+		s.betweenLeaders(func() { s.batches, s.lineage = slices.Clone(batches), s.lineage+1 })
 	}
 }
 
@@ -49,7 +49,7 @@ func (d *desk) deleteAnotherRoom() {
 func (s *deskSession) ticketed() *clusterpb.Attach {
 	claim := s.d.claim()
 	return &clusterpb.Attach{
-		Secret: s.secret, Participant: s.attached.GetParticipant(), Position: s.position, Life: s.attached.GetLife(),
+		Secret: s.secret, Participant: s.attached.GetParticipant(), Position: s.position, MeetingId: s.attached.GetLife(),
 		Served: claim.Epoch, ServedBy: claim.Owner.Id,
 	}
 }
@@ -74,7 +74,7 @@ func (d *desk) loseALaterMeeting(earlier int) (ada *deskSession, resume *cluster
 	return ada, resume
 }
 
-// loseAReload restores a copy that has only an earlier stay of Ada's, in the same meeting.
+// loseAReload restores a copy that has only an earlier session of Ada's, in the same meeting.
 func (d *desk) loseAReload() (ada *deskSession, resume *clusterpb.Attach) {
 	d.arrive(d.asking("host"))
 	d.arrive(d.asking("ada"))
@@ -140,7 +140,7 @@ func TestSomebodyWhomARestoreLostStaysOut(t *testing.T) {
 	}
 }
 
-func TestAStayThatARestoreLostReplacesNoPhoneBeforeTheUpgradeIsFinished(t *testing.T) {
+func TestASessionThatARestoreLostReplacesNoPhoneBeforeTheUpgradeIsFinished(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		d.foundAtPreviousVersion()
 		ada, _ := d.loseAReload()
@@ -257,7 +257,7 @@ func TestAPowerCutOfTheStoreCostsARoomNothing(t *testing.T) {
 // stayAwake is the resume of a client whose connection has held through a new era.
 func (s *deskSession) stayAwake() *deskSession {
 	meetingID := s.attached.GetLife()
-	return s.d.attach(&clusterpb.Attach{Secret: s.secret, Participant: s.attached.GetParticipant(), Position: s.position, Life: meetingID, Served: meetingID, Recoverable: true})
+	return s.d.attach(&clusterpb.Attach{Secret: s.secret, Participant: s.attached.GetParticipant(), Position: s.position, MeetingId: meetingID, Served: meetingID, Recoverable: true})
 }
 
 // comesBack reports whether such a client is invited, and then gets in.
@@ -265,14 +265,14 @@ func (s *deskSession) comesBack(identity string) bool {
 	return s.stayAwake().closed.GetCode() == codeRejoin && s.d.arrive(s.again(identity)).attached != nil
 }
 
-func TestOnlyANewEraRecoversAStay(t *testing.T) {
+func TestOnlyANewEraRecoversASession(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		ada, _ := d.loseAReload()
 		expect(t, "her resume", ada.stayAwake().closed.GetCode(), codeGone)
 	})
 }
 
-func TestARecoveredStayPassesNothingThatTheLogHas(t *testing.T) {
+func TestARecoveredSessionPassesNothingThatTheLogHas(t *testing.T) {
 	for name, c := range map[string]struct {
 		meanwhile func(*desk)
 		want      signalpb.Error_Code
@@ -298,8 +298,8 @@ func TestARecoveredStayPassesNothingThatTheLogHas(t *testing.T) {
 	}
 }
 
-// Her join took effect twice, since the first era came before its answer. The second era loses the second stay.
-func TestAStayIsRecoveredThoughTheLogHasAnEarlierOneWithItsSecret(t *testing.T) {
+// Her join took effect twice, since the first era came before its answer. The second era loses the second session.
+func TestASessionIsRecoveredThoughTheLogHasAnEarlierOneWithItsSecret(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		ada := d.arrive(d.asking("ada"))
 		d.newEra(false)
@@ -309,7 +309,7 @@ func TestAStayIsRecoveredThoughTheLogHasAnEarlierOneWithItsSecret(t *testing.T) 
 	})
 }
 
-func TestALateCopyOfARecoveredStaysJoinKeepsNobodyOut(t *testing.T) {
+func TestALateCopyOfARecoveredSessionsJoinKeepsNobodyOut(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		join := d.asking("ada")
 		ada := d.arrive(join)

@@ -34,7 +34,7 @@ func TestASuccessorRunsBeforeItsHistoryHasCome(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			atDesk(t, func(d *desk) {
 				storeIsBusy := true
-				ada, bob, sender := d.join(d.pass("ada")), d.join(d.pass("bob")), d.join(d.pass("sender"))
+				ada, bob, sender := d.join(d.admission("ada")), d.join(d.admission("bob")), d.join(d.admission("sender"))
 				const burst = owner.SnapshotGrowth/room.MaxMessage + 10
 				chat := func() {
 					for range burst {
@@ -92,9 +92,9 @@ func TestARoomThatHasEmptiedIsSoonAsQuickToLoadAsASmallOne(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		var all []*deskSession
 		for i := range 200 {
-			pass := d.pass(fmt.Sprint(i))
-			pass.Participant.Attributes = map[string]string{"profile": strings.Repeat("x", 4000)}
-			all = append(all, d.join(pass))
+			admission := d.admission(fmt.Sprint(i))
+			admission.Participant.Attributes = map[string]string{"profile": strings.Repeat("x", 4000)}
+			all = append(all, d.join(admission))
 		}
 		toLoad := func() int {
 			log := d.log()
@@ -128,9 +128,9 @@ func TestSomebodyWhoIsPutOutBeforeTheHistoryHasComeStillGetsTheirFeed(t *testing
 						}
 					}
 				}
-				host := d.pass("ada")
+				host := d.admission("ada")
 				host.Grants.Moderate = true
-				ada, sender := d.join(host), d.join(d.pass("sender"))
+				ada, sender := d.join(host), d.join(d.admission("sender"))
 				ada.hangUp()
 				for range 30 {
 					sender.submit(messageOf(room.MaxMessage))
@@ -156,7 +156,7 @@ func TestSomebodyWhoIsPutOutBeforeTheHistoryHasComeStillGetsTheirFeed(t *testing
 
 func TestAReaderWaitsOnlyForTheHistoryThatSheLacks(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ada, sender := d.join(d.pass("ada")), d.join(d.pass("sender"))
+		ada, sender := d.join(d.admission("ada")), d.join(d.admission("sender"))
 		chat := func(messages int) {
 			for range messages {
 				sender.submit(messageOf(room.MaxMessage))

@@ -16,7 +16,7 @@ import (
 
 func TestALateMicrophoneWithoutItsGrantIsNeverLive(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("host"))
+		d.join(d.admission("host"))
 		eve := d.arrive(d.asking("eve"))
 		eve.ask(publishMicrophone)
 		d.about("eve", `grants {microphone: false}`)
@@ -68,9 +68,9 @@ func TestAReloadThatOnlySeemsOlderIsAskedToJoinAgain(t *testing.T) {
 
 func TestALossyMessageDoesNotReachAHiddenParticipant(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		pass := d.pass("recorder")
-		pass.Grants = &signalpb.Grants{Subscribe: true, Hidden: true}
-		ada, recorder := d.join(d.pass("ada")), d.join(pass)
+		admission := d.admission("recorder")
+		admission.Grants = &signalpb.Grants{Subscribe: true, Hidden: true}
+		ada, recorder := d.join(d.admission("ada")), d.join(admission)
 		ada.sendLossy(&signalpb.LossyMessage{To: recorder.attached.GetParticipant()})
 		ada.sendLossy(&signalpb.LossyMessage{Topic: "to all"})
 		d.w.Run(100 * ms)
@@ -78,35 +78,35 @@ func TestALossyMessageDoesNotReachAHiddenParticipant(t *testing.T) {
 	})
 }
 
-// breakLog has the room claimed again in another history of the store, for which no owner has vouched.
+// breakLog has the room claimed again in another lineage of the store, for which no owner has vouched.
 func (d *desk) breakLog() {
 	s := d.w.Store
 	d.owner().Kill()
 	s.Depose(time.Second)
 	d.w.Run(time.Second - ms/2)
-	s.history++
+	s.lineage++
 	d.w.Run(5 * time.Second)
 }
 
 func TestABreakInvitesNoSleeperIntoTheNextMeeting(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		bo := d.join(d.pass("bo"))
+		bo := d.join(d.admission("bo"))
 		for range 20 {
 			bo.ask(`message {}`)
 		}
 		meetingID := bo.attached.GetLife()
 		bo.hangUp()
 		d.endAndForget()
-		d.join(d.pass("ada"))
+		d.join(d.admission("ada"))
 		d.breakLog()
-		resume := &clusterpb.Attach{Secret: bo.secret, Participant: bo.attached.GetParticipant(), Position: bo.position, Life: meetingID, Served: meetingID}
+		resume := &clusterpb.Attach{Secret: bo.secret, Participant: bo.attached.GetParticipant(), Position: bo.position, MeetingId: meetingID, Served: meetingID}
 		expect(t, "his resume", d.attach(resume).closed.GetCode(), codeGone)
 	})
 }
 
 func TestSomebodyWhoWasThereKeepsHerPlaceThroughABreak(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		id := d.join(d.pass("bo")).attached.GetParticipant()
+		id := d.join(d.admission("bo")).attached.GetParticipant()
 		o := d.owner().Owner(d.room, d.claim().Epoch)
 		o.Propose(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: id, Sealed: []byte{1}}}})
 		d.w.Run(100 * ms)

@@ -126,7 +126,7 @@ func TestWorkersThatLoseOnlyTheStoreRefuseNothing(t *testing.T) {
 // When a zone's partition heals, its gateways may find the store a moment before its workers do.
 func TestAWorkerThatIsTheLastToFindTheStoreRefusesNothing(t *testing.T) {
 	schedule(t, index.DefaultSettings(), func(w *World, r *Room) {
-		const cut = owner.CutOffPatience + 3*second
+		const cut = owner.CutOffTimeout + 3*second
 		for _, g := range w.Gateways {
 			g.Isolate(cut)
 		}
@@ -144,8 +144,8 @@ func TestAWorkerThatIsTheLastToFindTheStoreRefusesNothing(t *testing.T) {
 func TestAWorkerThatStaysCutOffRefusesInTheEnd(t *testing.T) {
 	schedule(t, index.DefaultSettings(), func(w *World, _ *Room) {
 		for _, sw := range w.Workers {
-			sw.Isolate(owner.CutOffPatience + 3*second)
+			sw.Isolate(owner.CutOffTimeout + 3*second)
 		}
-		w.Run(owner.CutOffPatience + 3*second)
+		w.Run(owner.CutOffTimeout + 3*second)
 	}, "changes refused")
 }

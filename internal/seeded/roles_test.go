@@ -24,9 +24,9 @@ func (d *desk) state() *room.State {
 
 // knock sends a guest's join to the present owner. An identity's joins all have one secret.
 func (d *desk) knock(identity string) *deskSession {
-	pass := d.pass(identity)
-	pass.Grants.Wait, pass.IssuedUs = true, 1
-	attach := &clusterpb.Attach{Room: d.room, Epoch: d.claim().Epoch, Secret: bytes.Repeat([]byte(identity[:1]), room.SecretSize), Admission: pass}
+	admission := d.admission(identity)
+	admission.Grants.Wait, admission.IssuedUs = true, 1
+	attach := &clusterpb.Attach{Room: d.room, Epoch: d.claim().Epoch, Secret: bytes.Repeat([]byte(identity[:1]), room.SecretSize), Admission: admission}
 	s := d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: attach}})
 	d.w.Run(300 * ms)
 	return s
@@ -74,7 +74,7 @@ func TestADecisionFindsAGuestWhoWasBetweenOwners(t *testing.T) {
 func TestOpeningTheWaitingRoomLetsEverybodyIn(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		d.command(&clusterpb.Command{Create: true, Change: changeOf(`policy {waiting_room: true}`)})
-		attach := &clusterpb.Attach{Room: d.room, Epoch: d.claim().Epoch, Secret: make([]byte, room.SecretSize), Admission: d.pass("ada")}
+		attach := &clusterpb.Attach{Room: d.room, Epoch: d.claim().Epoch, Secret: make([]byte, room.SecretSize), Admission: d.admission("ada")}
 		ada := d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: attach}})
 		d.w.Run(300 * ms)
 		bob := d.knock("bob")
@@ -87,11 +87,11 @@ func TestOpeningTheWaitingRoomLetsEverybodyIn(t *testing.T) {
 
 func TestALockEndsWithItsMeeting(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("ada"))
+		d.join(d.admission("ada"))
 		d.admin(`policy {locked: true}`)
-		expect(t, "during the meeting", d.join(d.pass("bob")).closed.GetCode(), forbidden)
+		expect(t, "during the meeting", d.join(d.admission("bob")).closed.GetCode(), forbidden)
 		d.admin(`end {}`)
-		expect(t, "Bob starts the next", d.join(d.pass("bob")).attached != nil, true)
+		expect(t, "Bob starts the next", d.join(d.admission("bob")).attached != nil, true)
 	})
 }
 
@@ -99,9 +99,9 @@ func TestALaterGrantShowsNoEarlierMessage(t *testing.T) {
 	for name, meanwhile := range map[string]func(*desk){"one owner": func(*desk) {}, "a crash": func(d *desk) { d.move((*Worker).Kill) }} {
 		t.Run(name, func(t *testing.T) {
 			atDesk(t, func(d *desk) {
-				pass := d.pass("eve")
-				pass.Grants = nil
-				eve := d.join(pass)
+				admission := d.admission("eve")
+				admission.Grants = nil
+				eve := d.join(admission)
 				eve.link.Send(&clusterpb.ToWorker{Session: eve.id, Kind: &clusterpb.ToWorker_Detach{Detach: &clusterpb.Detach{}}})
 				d.admin(`message {topic: "about Eve"}`)
 				d.admin(fmt.Sprintf(`grants {participant: %d subscribe: true}`, eve.attached.GetParticipant()))
@@ -115,9 +115,9 @@ func TestALaterGrantShowsNoEarlierMessage(t *testing.T) {
 
 func TestASuccessorFinishesALastingMute(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		pass := d.pass("ada")
-		pass.Transport.OpusPayloadType = 111
-		ada := d.join(pass)
+		admission := d.admission("ada")
+		admission.Transport.OpusPayloadType = 111
+		ada := d.join(admission)
 		ada.ask(`publish {source: SOURCE_MICROPHONE codec: CODEC_OPUS mid: "a" layers {}}`)
 		// The owner dies with only the first of its two entries committed.
 		state := d.state()

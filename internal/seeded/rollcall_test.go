@@ -23,7 +23,7 @@ var disasters = map[string]func(*desk) (strike func()){
 
 func (d *desk) beginEraOn(batches []simBatch) {
 	s := d.w.Store
-	s.betweenLeaders(func() { s.restore = func() { s.batches, s.history = slices.Clone(batches), s.history+1 } })
+	s.betweenLeaders(func() { s.restore = func() { s.batches, s.lineage = slices.Clone(batches), s.lineage+1 } })
 }
 
 // inEachDisaster runs a script for each, in a store that calls the roll.

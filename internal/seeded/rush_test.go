@@ -18,7 +18,7 @@ func (d *desk) tellFull(wait bool) {
 
 // heldCrowd starts a meeting, and brings 100 newcomers to it in a hold.
 func (d *desk) heldCrowd() (crowd []*deskSession) {
-	d.join(d.pass("host"))
+	d.join(d.admission("host"))
 	d.tellFull(true)
 	for i := range 100 {
 		join := d.asking(fmt.Sprint(i))
@@ -74,7 +74,7 @@ func TestAHeldRushWaitsAndIsRefusedOnlyOnceTheFleetIsFull(t *testing.T) {
 
 func TestJoinsThatWaitedWhileTheFleetFilledAreRefused(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("host"))
+		d.join(d.admission("host"))
 		var crowd []*deskSession
 		for i := range 4 * worker.JoinsPerTurn {
 			join := d.asking(fmt.Sprint(i))
@@ -101,7 +101,7 @@ func TestJoinsThatWaitedWhileTheFleetFilledAreRefused(t *testing.T) {
 
 func TestACrowdThatWasBeingRefusedIsAnsweredAtOnceWhenSomeFit(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("host"))
+		d.join(d.admission("host"))
 		d.tellFull(false)
 		const rate = 10
 		var crowd []*deskSession
@@ -138,11 +138,11 @@ func TestAReloadIsNoNewcomerToAFullFleet(t *testing.T) {
 
 		d.timeOut()
 		d.tellFull(false)
-		ada := d.join(d.pass("ada"))
+		ada := d.join(d.admission("ada"))
 		expect(t, "a reload that replaces her stay", ada.closed, nil)
 		ada.ask(`leave {}`)
 		d.timeOut()
 		d.tellFull(false)
-		expect(t, "her return much later", d.join(d.pass("ada")).closed.GetCode(), signalpb.Error_CODE_FULL)
+		expect(t, "her return much later", d.join(d.admission("ada")).closed.GetCode(), signalpb.Error_CODE_FULL)
 	})
 }

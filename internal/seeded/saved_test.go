@@ -18,9 +18,9 @@ func (d *desk) makeLocked() {
 }
 
 func (d *desk) host() *deskSession {
-	pass := d.pass("host")
-	pass.Grants.Moderate = true
-	return d.join(pass)
+	admission := d.admission("host")
+	admission.Grants.Moderate = true
+	return d.join(admission)
 }
 
 // awaitNoLog waits until no worker has the room.
@@ -38,7 +38,7 @@ func (d *desk) wake() {
 }
 
 func (d *desk) locksOut() bool {
-	return d.join(d.pass("stranger")).closed.GetCode() == signalpb.Error_CODE_FORBIDDEN
+	return d.join(d.admission("stranger")).closed.GetCode() == signalpb.Error_CODE_FORBIDDEN
 }
 
 func (d *desk) meetingRuns() bool {
@@ -72,7 +72,7 @@ func TestSavedSettingsOutlastEveryFault(t *testing.T) {
 func TestWhatIsSetOnceSomebodyHasComeIsForThatMeetingOnly(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		d.command(&clusterpb.Command{Create: true})
-		recorder := d.pass("recorder")
+		recorder := d.admission("recorder")
 		recorder.Grants = &signalpb.Grants{Hidden: true}
 		d.join(recorder)
 		d.admin(`policy {locked: true}`)
@@ -94,12 +94,12 @@ func TestWhatIsSetOnceSomebodyHasComeIsForThatMeetingOnly(t *testing.T) {
 
 func TestAMeetingWaitsOutABreakout(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ada := d.join(d.pass("ada"))
+		ada := d.join(d.admission("ada"))
 		d.admin(`policy {locked: true empty_timeout: 150}`)
 		ada.submit(changeOf(`leave {}`))
 		d.w.Run(time.Minute)
 		expect(t, "the lock holds", d.locksOut(), true)
-		ada = d.join(d.pass("ada"))
+		ada = d.join(d.admission("ada"))
 		expect(t, "she is back in her meeting", ada.attached != nil, true)
 
 		ada.submit(changeOf(`leave {}`))
@@ -120,7 +120,7 @@ func TestAnEmptyTimeoutCountsOnlyOnceSomebodyHasCome(t *testing.T) {
 		d.command(&clusterpb.Command{Create: true, Change: changeOf(`policy {empty_timeout: 2}`)})
 		d.w.Run(10 * time.Second)
 		expect(t, "it waits for its first participant", d.meetingRuns(), true)
-		ada := d.join(d.pass("ada"))
+		ada := d.join(d.admission("ada"))
 		d.w.Run(10 * time.Second)
 		expect(t, "it runs while she is there", d.meetingRuns(), true)
 		ada.submit(changeOf(`leave {}`))

@@ -39,7 +39,7 @@ func scheduleWith(t *testing.T, controlled float64, settings *logpb.Settings, sc
 	w.Verdict(t, append(reached, "checks of P6")...)
 }
 
-// leave keeps clients from their gateways, so that they cannot follow a rotation or a handoff.
+// leave keeps clients from their gateways, so that they cannot follow an SSRC change or a handoff.
 func leave(length time.Duration, clients ...*Client) {
 	for _, c := range clients {
 		c.Disconnect(length)
@@ -159,7 +159,7 @@ func overtake(w *World, r *Room, attempt func() *Client) {
 	w.Run(second)
 	w.upset(1650 * ms)
 	for _, g := range w.Gateways {
-		g.patience = time.Minute // Only the worker refuses.
+		g.timeout = time.Minute // Only the worker refuses.
 		g.linkTo(r.Owner()).stall(1500 * ms)
 	}
 	c := attempt()
@@ -278,7 +278,7 @@ func TestAnOwnerDiesWithItsBlocksUsedUp(t *testing.T) {
 	})
 }
 
-func TestOwnerAfterOwnerRotatesUnloggedAndDies(t *testing.T) {
+func TestOwnerAfterOwnerChangesSSRCUnloggedAndDies(t *testing.T) {
 	schedule(t, ShortBlocks, func(w *World, r *Room) {
 		for range 2 {
 			w.Store.Depose(20 * second)
@@ -289,7 +289,7 @@ func TestOwnerAfterOwnerRotatesUnloggedAndDies(t *testing.T) {
 	}, "rolls")
 }
 
-func TestARotatedSlotsFirstCeilingCommitsUnheard(t *testing.T) {
+func TestAChangedSSRCsFirstCeilingCommitsUnheard(t *testing.T) {
 	schedule(t, ShortBlocks, func(w *World, r *Room) {
 		w.Store.Depose(16 * second)
 		var spring func()
@@ -319,7 +319,7 @@ func TestTakeoversThatAClientMissesAddUp(t *testing.T) {
 	}, "rolls")
 }
 
-func TestTakeoversThatAClientFollowsNeverRotate(t *testing.T) {
+func TestTakeoversThatAClientFollowsNeverChangeSSRC(t *testing.T) {
 	schedule(t, LongJumps, func(w *World, r *Room) {
 		w.loss = 0.01
 		for range 6 {

@@ -55,7 +55,7 @@ func TestCallsGoOnWhileTheStoreIsAllButFull(t *testing.T) {
 
 func TestAStoreThatIsAllButFullTakesOnlyWhatCallsNeed(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ada, bob, away := d.join(d.pass("ada")), d.join(d.pass("bob")), d.join(d.pass("away"))
+		ada, bob, away := d.join(d.admission("ada")), d.join(d.admission("bob")), d.join(d.admission("away"))
 		away.hangUp()
 		const history = 200
 		for range history {
@@ -69,7 +69,7 @@ func TestAStoreThatIsAllButFullTakesOnlyWhatCallsNeed(t *testing.T) {
 			expect(t, "a message is refused", bob.refusedForSpace(messageOf(10)), true)
 		}
 		expect(t, "an attribute is refused", bob.refusedForSpace(changeOf(`attributes {values {key: "k" value: "v"}}`)), true)
-		expect(t, "a newcomer is refused", isShortOfMemory(d.join(d.pass("cy")).closed), true)
+		expect(t, "a newcomer is refused", isShortOfMemory(d.join(d.admission("cy")).closed), true)
 		expect(t, "the API's message is refused", isShortOfMemory(d.command(&clusterpb.Command{Change: messageOf(10)}).GetRejected()), true)
 		expect(t, "the room grows by under 1 KiB", d.w.Store.table.Room(d.room).Size()-size < 1<<10, true)
 		expect(t, "its epoch", d.claim().Epoch, epoch)
@@ -86,7 +86,7 @@ func TestAStoreThatIsAllButFullTakesOnlyWhatCallsNeed(t *testing.T) {
 
 func TestAStoreThatIsShortOfSpaceRefusesHeavySendersFirst(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		loud, quiet := d.join(d.pass("loud")), d.join(d.pass("quiet"))
+		loud, quiet := d.join(d.admission("loud")), d.join(d.admission("quiet"))
 		d.w.setSpace(lead.Space{Resource: "memory"})
 		refused := 0
 		for range 20 {
@@ -96,7 +96,7 @@ func TestAStoreThatIsShortOfSpaceRefusesHeavySendersFirst(t *testing.T) {
 		}
 		expect(t, "most of the flood is refused", refused >= 17, true)
 		expect(t, "a short message", quiet.ask(`message {topic: "hello"}`), 0)
-		expect(t, "a newcomer gets in", d.join(d.pass("cy")).attached != nil, true)
+		expect(t, "a newcomer gets in", d.join(d.admission("cy")).attached != nil, true)
 		d.w.setSpace(lead.Space{})
 		expect(t, "a long message once there is space", loud.refusedForSpace(messageOf(room.MaxMessage)), false)
 	})
@@ -104,7 +104,7 @@ func TestAStoreThatIsShortOfSpaceRefusesHeavySendersFirst(t *testing.T) {
 
 func TestWritesThatWereOnTheirWayDoNotOverfillTheStore(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ada := d.join(d.pass("ada"))
+		ada := d.join(d.admission("ada"))
 		size, space := d.w.Store.table.Room(d.room).Size(), allButFull
 		space.Spare = 100 << 10
 		d.w.Store.term.SetSpace(space) // No worker hears of it yet.

@@ -46,11 +46,11 @@ func (r *Room) crashUnannounced() {
 	r.w.Run(4 * second)
 }
 
-// Every slot rolls at the first crash after most store nodes have restarted.
-func TestRolledSlotsReturnThroughTheStandbyWithNoGateway(t *testing.T) {
+// Every slot changes SSRC at the first crash after most store nodes have restarted.
+func TestSlotsWithNewSSRCsReturnThroughTheStandbyWithNoGateway(t *testing.T) {
 	withStandbys(t, func(w *World, r *Room) {
 		w.Store.Depose(second)
-		w.Store.history++
+		w.Store.lineage++
 		w.Run(5 * second)
 		for _, c := range r.Clients {
 			c.transport.controlled.confirms = true
@@ -63,12 +63,12 @@ func TestRolledSlotsReturnThroughTheStandbyWithNoGateway(t *testing.T) {
 func TestACrashLongAfterARestartOfTheStoreNeedsNoGateway(t *testing.T) {
 	withStandbys(t, func(w *World, r *Room) {
 		w.Store.Depose(second)
-		w.Store.history++
+		w.Store.lineage++
 		w.Run(25 * second)
-		rolls := w.Seen["rolls"]
+		ssrcChanges := w.Seen["rolls"]
 		r.crashUnannounced()
 		w.Run(10 * second)
-		w.Require(w.Seen["rolls"] == rolls, "P6", "%d slots rolled at the crash", w.Seen["rolls"]-rolls)
+		w.Require(w.Seen["rolls"] == ssrcChanges, "P6", "%d slots rolled at the crash", w.Seen["rolls"]-ssrcChanges)
 	}, "rolls", movesWithoutSignalling)
 }
 

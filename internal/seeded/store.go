@@ -35,9 +35,9 @@ type Store struct {
 
 	// slowness is the most that a commit takes beyond the usual.
 	slowness time.Duration
-	// history rises when the nodes have compared logs. Nothing is lost by that here, but no worker can know it.
+	// lineage rises when the nodes have compared logs. Nothing is lost by that here, but no worker can know it.
 	// It is 0 under a leader of an older build.
-	history uint64
+	lineage uint64
 	// fenced is the history of the last term.
 	fenced uint64
 	// kept is the progress of the last batch from before that history.
@@ -67,7 +67,7 @@ type simBatch struct {
 }
 
 func newStore(w *World) *Store {
-	s := &Store{w: w, table: roomlog.NewTable(), observer: health.NewObserver(w.clock()), history: 1, fenced: 1}
+	s := &Store{w: w, table: roomlog.NewTable(), observer: health.NewObserver(w.clock()), lineage: 1, fenced: 1}
 	s.commit(fence(s.table, 1, s.micros(), 0))
 	w.every(health.RestEvery, nil, func() { s.view() })
 	w.every(1700*ms, nil, func() {
@@ -128,15 +128,15 @@ func (s *Store) elect() {
 	for _, r := range s.w.Rooms {
 		r.compare(s.table.Room(r.name))
 	}
-	if s.history == s.fenced {
+	if s.lineage == s.fenced {
 		s.commit(fence(s.table, era, s.micros(), 0))
 	} else {
 		s.kept = s.progress()
-		s.commit(fence(s.table, era, s.micros(), s.history))
+		s.commit(fence(s.table, era, s.micros(), s.lineage))
 	}
-	s.fenced = s.history
+	s.fenced = s.lineage
 	s.number++
-	cfg := lead.Config{Outage: s.w.Now - s.fell, Retention: 5 * time.Second, History: s.history, Kept: s.kept}
+	cfg := lead.Config{Outage: s.w.Now - s.fell, Retention: 5 * time.Second, Lineage: s.lineage, Kept: s.kept}
 	cfg.RollCall = s.callsRoll && s.table.Header().RollCallOwed
 	s.term = lead.New(s.w.clock(), s.table, cfg)
 	s.w.tell("the store has a leader")
@@ -230,7 +230,7 @@ func (s *Store) finish(leaderHeartbeat bool) {
 		return
 	}
 	for _, c := range s.clients {
-		beat := &clusterpb.LeaderHeartbeat{Term: s.number, Progress: s.progress(), Generation: s.table.Header().Generation(), History: s.history, TimeUs: s.micros(), ClusterVersion: s.table.Header().Version()}
+		beat := &clusterpb.LeaderHeartbeat{Term: s.number, Progress: s.progress(), Generation: s.table.Header().Generation(), Lineage: s.lineage, TimeUs: s.micros(), ClusterVersion: s.table.Header().Version()}
 		c.served.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: beat}})
 	}
 }
@@ -259,7 +259,7 @@ type simShards struct {
 	heardLeader    time.Duration
 	clock          shards.Clock
 	clusterVersion uint32
-	history        uint64
+	lineage        uint64
 	// synced says that the present leader has answered the Sync. ServedBeat is the last heartbeat of one that did.
 	synced     bool
 	servedBeat *clusterpb.LeaderHeartbeat
@@ -294,7 +294,7 @@ func (c *simShards) dial() {
 		case m.GetLeaderHeartbeat() != nil:
 			c.clock.Observe(m.GetLeaderHeartbeat().TimeUs, s.w.Now)
 			c.clusterVersion = m.GetLeaderHeartbeat().ClusterVersion
-			c.history = m.GetLeaderHeartbeat().GetHistory()
+			c.lineage = m.GetLeaderHeartbeat().GetLineage()
 			c.heardLeader = s.w.Now
 			if c.leader != near {
 				c.leader, c.synced = near, false
@@ -309,7 +309,7 @@ func (c *simShards) dial() {
 	})
 }
 
-func (c *simShards) History(int) uint64               { return c.history }
+func (c *simShards) Lineage(int) uint64               { return c.lineage }
 func (c *simShards) Time(int) time.Duration           { return c.clock.At(c.store.w.Now) }
 func (*simShards) Count() int                         { return 1 }
 func (c *simShards) Version(int) uint32               { return max(c.clusterVersion, version.Previous) }
@@ -323,9 +323,9 @@ func (c *simShards) Available(int) bool {
 }
 
 // fence returns the first batch of a term. History is 0 unless the term begins one.
-func fence(table *roomlog.Table, era uint32, timeUs int64, history uint64) []byte {
+func fence(table *roomlog.Table, era uint32, timeUs int64, lineage uint64) []byte {
 	if table.Header().Time == 0 {
-		return roomlog.FirstFence(table, era, timeUs, history, shardlist.Place{}, version.Current)
+		return roomlog.FirstFence(table, era, timeUs, lineage, shardlist.Place{}, version.Current)
 	}
-	return roomlog.FenceHistory(table, era, timeUs, history)
+	return roomlog.FenceLineage(table, era, timeUs, lineage)
 }

@@ -23,7 +23,7 @@ func (r *Room) loggedEntries() (all []*logpb.Entry) {
 	return all
 }
 
-func TestASummaryHasTheWholeStayThroughADrainAndCrashes(t *testing.T) {
+func TestASummaryHasTheWholeSessionThroughADrainAndCrashes(t *testing.T) {
 	t.Parallel()
 	w := New(1, room.Open(room.Version).GetOpened())
 	w.Run(10 * second)
@@ -94,10 +94,10 @@ func TestACalmCallsTalliesAreASmallPartOfItsLog(t *testing.T) {
 
 func TestTheSummaryOfSomebodyWhoVanishedSaysSoAndBoundsHerReports(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		pass := d.pass("ada")
-		pass.Transport.ReportsFreezes = true
-		d.join(d.pass("bob"))
-		ada := d.join(pass)
+		admission := d.admission("ada")
+		admission.Transport.ReportsFreezes = true
+		d.join(d.admission("bob"))
+		ada := d.join(admission)
 		d.w.Run(2 * second)
 		wild := []*signalpb.FreezeReport{{Number: 1, LengthMs: 1000, AgeMs: math.MaxUint32}}
 		for number := range uint32(5000) {

@@ -20,7 +20,7 @@ const conflict = signalpb.Error_CODE_CONFLICT
 // undecided is a call with a key whose first try, just now, reached no log.
 func (d *desk) undecided(m *clusterpb.Command) *clusterpb.Command {
 	d.w.Run(10 * ms)
-	m.Room, m.Digest, m.Retry, m.LifeImplied, m.FirstTriedUs = d.room, 1, true, true, d.w.clock().UnixMicro()
+	m.Room, m.Digest, m.Retry, m.MeetingIdImplied, m.FirstTriedUs = d.room, 1, true, true, d.w.clock().UnixMicro()
 	d.w.Run(10 * ms)
 	return m
 }
@@ -28,7 +28,7 @@ func (d *desk) undecided(m *clusterpb.Command) *clusterpb.Command {
 // settle repeats such a call as a gateway does, and returns the code of its refusal or 0.
 func (d *desk) settle(m *clusterpb.Command) signalpb.Error_Code {
 	d.locate(m)
-	m.Life = d.claim().GetEpoch()
+	m.MeetingId = d.claim().GetEpoch()
 	return d.command(m).GetRejected().GetCode()
 }
 
@@ -139,8 +139,8 @@ func TestARepeatLiftsNoLockThatCameAfterIt(t *testing.T) {
 func TestACallThatNamesAMeetingIsForThatAlone(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		d.makeLocked()
-		unlock := func(life uint64) signalpb.Error_Code {
-			return d.command(&clusterpb.Command{Life: life, Change: changeOf(`policy {locked: false}`)}).GetRejected().GetCode()
+		unlock := func(meetingID uint64) signalpb.Error_Code {
+			return d.command(&clusterpb.Command{MeetingId: meetingID, Change: changeOf(`policy {locked: false}`)}).GetRejected().GetCode()
 		}
 		expect(t, "a higher number", unlock(d.claim().Epoch+1), notFound)
 		expect(t, "the meeting's own", unlock(d.claim().Epoch), 0)
@@ -188,27 +188,27 @@ func TestTheRepeatOfACreationFromATemporaryMeetingSavesNothing(t *testing.T) {
 
 func TestARepeatLiftsNoRemovalThatCameAfterIt(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		pass := d.pass("eve")
-		d.join(pass)
+		admission := d.admission("eve")
+		d.join(admission)
 		remove := func() { d.command(&clusterpb.Command{Identity: "eve", Change: changeOf(`leave {}`)}) }
 		remove()
 		readmit := d.undecided(call(`readmit {identity: "eve"}`))
 		remove()
 		expect(t, "the repeat", d.settle(readmit), conflict)
-		expect(t, "her return", d.join(pass).closed.GetCode(), forbidden)
+		expect(t, "her return", d.join(admission).closed.GetCode(), forbidden)
 	})
 }
 
 func TestAReadmissionThatWasHeldUpLiftsNoLaterRemoval(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		pass := d.pass("eve")
-		d.join(pass)
+		admission := d.admission("eve")
+		d.join(admission)
 		d.about("eve", `leave {}`)
 		readmit := d.firstTry(`readmit {identity: "eve"}`)
 		d.w.Run(200 * ms)
 		d.about("eve", `leave {}`)
 		expect(t, "the call", d.command(readmit).GetRejected().GetCode(), conflict)
-		expect(t, "her return", d.join(pass).closed.GetCode(), forbidden)
+		expect(t, "her return", d.join(admission).closed.GetCode(), forbidden)
 		expect(t, "a new call", d.command(d.firstTry(`readmit {identity: "eve"}`)).GetRejected(), nil)
 	})
 }
@@ -246,7 +246,7 @@ func TestAFirstTryThatFoundItsRoomLateIsForTheMeetingOfItsOwnTime(t *testing.T) 
 		d.host()
 		unlock, end := d.firstTry(`policy {locked: false}`), d.firstTry(`end {}`)
 		late := func(m *clusterpb.Command) signalpb.Error_Code {
-			m.Life, m.Position = d.claim().Epoch, d.stored()
+			m.MeetingId, m.Position = d.claim().Epoch, d.stored()
 			return d.command(m).GetRejected().GetCode()
 		}
 		d.w.Run(200 * ms)

@@ -91,7 +91,7 @@ func (d *desk) unverified(join *clusterpb.Attach) *deskSession {
 	return d.attach(&clusterpb.Attach{Secret: join.Secret, Expired: &clusterpb.Admission{Retry: true}, Unverified: true})
 }
 
-func TestARepeatThatCannotBeVerifiedFindsItsStayOrShutsItsCopiesOut(t *testing.T) {
+func TestARepeatThatCannotBeVerifiedFindsItsSessionOrShutsItsCopiesOut(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		in, heldUp := d.asking("ada"), d.asking("bob")
 		expect(t, "Ada's stay", d.arrive(in).attached.Participant, d.unverified(in).attached.GetParticipant())

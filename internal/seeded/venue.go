@@ -28,7 +28,7 @@ type venue struct {
 	callers  []*caller
 	// asked has each join that was ever sent, by the hash of its secret.
 	asked map[string]*askedJoin
-	// lastRemoval has when each identity's last removal committed, be it in a history that the store has lost.
+	// lastRemoval has when each identity's last removal committed, be it in a lineage that the store has lost.
 	lastRemoval map[string]time.Duration
 	// orders has the app's commands. An id is an index, plus one.
 	orders []*order
@@ -82,7 +82,7 @@ type askedJoin struct {
 	token    *heldToken
 	// timely says that a copy reached a gateway before the token expired.
 	timely bool
-	// previous is the stay that it says it continues, and previousLife that one's meeting, or a guest's.
+	// previous is the session that it says it continues, and previousMeetingID that one's meeting, or a guest's.
 	previous        *participation
 	previousMeeting uint64
 	// It was first sent at at.
@@ -203,8 +203,8 @@ func (c *chronicle) lastParticipation(identity string) *participation {
 	return nil
 }
 
-// removedBy reports whether a stay's identity was removed by some time, after a time-out or a new era had put it out.
-// A log that has lost the stay cannot tell whose it was.
+// removedBy reports whether a session's identity was removed by some time, after a time-out or a new era had put it out.
+// A log that has lost the session cannot tell whose it was.
 func (c *chronicle) removedBy(s *participation, by time.Duration) bool {
 	at := s.removedAt
 	if s.meeting.interrupted {
@@ -229,13 +229,13 @@ func (v *venue) haunted(c *caller) bool {
 	return v.undated && last != nil && last.caller == c && last.ghost
 }
 
-// yields reports whether another page's stay may give way to a join that continues one. It may if it continues one of a
+// yields reports whether another page's session may give way to a join that continues one. It may if it continues one of a
 // still earlier meeting. Through an older gateway, it also looks like the joiner's own until it has made a request.
 func (v *venue) yields(s *participation, join *askedJoin) bool {
 	return s.previousMeeting != 0 && s.previousMeeting < join.previousMeeting || v.undated && len(s.decided) == 0
 }
 
-// whyOver returns what has put an end to a stay for good, or "" if its client may join again by itself.
+// whyOver returns what has put an end to a session for good, or "" if its client may join again by itself.
 func (c *chronicle) whyOver(s *participation) string {
 	switch last := c.lastParticipation(s.identity); {
 	case !c.goesOn(s.meeting.id):
@@ -376,7 +376,7 @@ func (v *venue) enter(m *venueMeeting, e *signalpb.Event, credentials *logpb.Cre
 	}
 }
 
-// replacedAt reports whether the join at a position has put the stay out. The stay may be nil.
+// replacedAt reports whether the join at a position has put the session out. The session may be nil.
 func (s *participation) replacedAt(m *venueMeeting, position uint64) bool {
 	return s != nil && s.meeting == m && s.left == signalpb.Leave_REASON_REPLACED && s.until+1 == position
 }

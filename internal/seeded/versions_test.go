@@ -19,11 +19,11 @@ func (d *desk) version() uint32 { return d.w.Store.table.Room(d.room).Version }
 
 func TestKeysThatOnlyTheGrantsRecordAreLocked(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		pass := d.pass("eve")
-		pass.Grants.SignedKeys = []string{"role"}
-		expect(t, "her change", d.join(pass).ask(`attributes {values {key: "role" value: "host"}}`), signalpb.Error_CODE_FORBIDDEN)
+		admission := d.admission("eve")
+		admission.Grants.SignedKeys = []string{"role"}
+		expect(t, "her change", d.join(admission).ask(`attributes {values {key: "role" value: "host"}}`), signalpb.Error_CODE_FORBIDDEN)
 		d.about("eve", `grants {publish: false}`)
-		expect(t, "after a reload she may publish", d.join(d.pass("eve")).attached.GetGrants().GetPublish(), false)
+		expect(t, "after a reload she may publish", d.join(d.admission("eve")).attached.GetGrants().GetPublish(), false)
 	})
 }
 
@@ -55,7 +55,7 @@ func TestARoomKeepsThePreviousVersionUntilTheUpgradeIsFinished(t *testing.T) {
 
 func TestAnOldRoomRisesWhenItIsLoadedAndItsRemovalsGetTheirDay(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		spare, s := d.pass("eve"), d.w.Store
+		spare, s := d.admission("eve"), d.w.Store
 		eve := &signalpb.Participant{Id: 1, Identity: "eve"}
 		left := &signalpb.Leave{Participant: 1, Identity: "eve", Reason: signalpb.Leave_REASON_REMOVED}
 		nowUs := d.w.clock().UnixMicro()
@@ -71,14 +71,14 @@ func TestAnOldRoomRisesWhenItIsLoadedAndItsRemovalsGetTheirDay(t *testing.T) {
 				owner := d.w.Workers[0].self
 				writer := roomlog.Writer{Room: d.room, Epoch: b.Claim(d.room, owner, logpb.Claim_CAUSE_CREATED).Epoch, Worker: owner.Id}
 				orPanic(b.Append(writer, 2, entries, roomlog.Traits{Version: 2}))
-				b.PutClaim(d.room, &logpb.Claim{Owner: owner, Cause: logpb.Claim_CAUSE_RELEASED, History: s.history})
+				b.PutClaim(d.room, &logpb.Claim{Owner: owner, Cause: logpb.Claim_CAUSE_RELEASED, Lineage: s.lineage})
 			})
 		})
 		expect(t, "the version", d.version(), version.Current)
 		d.admin(`end {}`)
 		d.w.Run(time.Minute)
 		expect(t, "an older token that lasts longer", d.join(spare).closed.GetCode(), forbidden)
-		expect(t, "a new token gets in", d.join(d.pass("eve")).attached != nil, true)
+		expect(t, "a new token gets in", d.join(d.admission("eve")).attached != nil, true)
 	})
 }
 
@@ -91,9 +91,9 @@ func TestATokenOnlyRaisesASizeThatWasAnnouncedBeforeTheUpgrade(t *testing.T) {
 		s := d.w.Store
 		s.betweenLeaders(func() { s.commitChange(func(b *roomlog.PendingBatch) { b.Header.Upgrade() }) })
 		announced := func(by string, size uint32) uint32 {
-			pass := d.pass(by)
-			pass.ExpectedSize = size
-			d.join(pass)
+			admission := d.admission(by)
+			admission.ExpectedSize = size
+			d.join(admission)
 			return s.table.Room(d.room).Expected
 		}
 		expect(t, "the size after a smaller token", announced("ada", 10), 300)

@@ -18,26 +18,26 @@ import (
 const guestSize = 2 * 256
 
 // sendJoin does not wait for an answer.
-func (d *desk) sendJoin(pass *clusterpb.Admission) *deskSession {
-	secret := joining.HashSecret([]byte(pass.Participant.Identity))
-	attach := &clusterpb.Attach{Room: d.room, Epoch: d.claim().Epoch, Secret: secret, Admission: pass}
+func (d *desk) sendJoin(admission *clusterpb.Admission) *deskSession {
+	secret := joining.HashSecret([]byte(admission.Participant.Identity))
+	attach := &clusterpb.Attach{Room: d.room, Epoch: d.claim().Epoch, Secret: secret, Admission: admission}
 	return d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: attach}})
 }
 
 func (d *desk) addGuests(count int) (guests []*deskSession) {
 	for range count {
-		pass := d.pass(fmt.Sprintf("%0250d", len(d.sessions)))
-		pass.Grants.Wait, pass.Participant.Name = true, strings.Repeat("x", 250)
-		guests = append(guests, d.sendJoin(pass))
+		admission := d.admission(fmt.Sprintf("%0250d", len(d.sessions)))
+		admission.Grants.Wait, admission.Participant.Name = true, strings.Repeat("x", 250)
+		guests = append(guests, d.sendJoin(admission))
 	}
 	return guests
 }
 
 func (d *desk) addModerators(count int) (moderators []*deskSession) {
 	for range count {
-		pass := d.pass(fmt.Sprint("moderator ", len(d.sessions)))
-		pass.Grants.Moderate = true
-		moderators = append(moderators, d.join(pass))
+		admission := d.admission(fmt.Sprint("moderator ", len(d.sessions)))
+		admission.Grants.Moderate = true
+		moderators = append(moderators, d.join(admission))
 	}
 	return moderators
 }
@@ -137,7 +137,7 @@ func TestAGuestWhoseRepeatedJoinWaitsForTheStoreKeepsHerPlace(t *testing.T) {
 func TestAChangeOfPolicyDoesNotDisturbTheGuestsWhoMustStillWait(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		d.command(&clusterpb.Command{Create: true, Change: changeOf(`policy {waiting_room: true}`)})
-		byToken, byPolicy := d.addGuests(1)[0], d.sendJoin(d.pass("ada"))
+		byToken, byPolicy := d.addGuests(1)[0], d.sendJoin(d.admission("ada"))
 		for _, change := range []string{`max_participants: 9`, `locked: true`, `waiting_room: false`, `locked: false`} {
 			d.w.Run(300 * ms)
 			d.admin(`policy {` + change + `}`)

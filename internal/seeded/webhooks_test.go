@@ -122,7 +122,7 @@ func (d *desk) withholdHistory() (send func()) {
 
 func TestWebhooksThatTheStoreDropsWithTheHistoryAreAnnounced(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		sender := d.join(d.pass("sender")) // Its first owner delivers nothing.
+		sender := d.join(d.admission("sender")) // Its first owner delivers nothing.
 		for range 30 {
 			sender.submit(messageOf(room.MaxMessage))
 		}
@@ -149,7 +149,7 @@ func TestALogThatAnOldVersionTrimmedAnnouncesOnlyALaterLoss(t *testing.T) {
 				sendHistory := d.withholdHistory()
 				s.betweenLeaders(func() { s.commitChange(d.trimmedAtVersion2) })
 				expect(t, "the version", d.version(), version.Current)
-				sender, first := d.join(d.pass("sender")), s.table.Room(d.room).First()
+				sender, first := d.join(d.admission("sender")), s.table.Room(d.room).First()
 				for ; lost && s.table.Room(d.room).First() == first && d.w.Now < 5*time.Minute; d.w.Run(30 * ms) {
 					sender.submit(messageOf(room.MaxMessage))
 				}
@@ -175,13 +175,13 @@ func (d *desk) trimmedAtVersion2(b *roomlog.PendingBatch) {
 	state, writer := orPanic(replica.Load(log)), roomlog.Writer{Room: d.room, Epoch: log.Claim.Epoch, Worker: owner.Id}
 	orPanic(b.Append(writer, 2, entries, roomlog.Traits{Version: 2}))
 	orPanic(0, b.Snapshot(writer, state.Position(), mustMarshal(state.Snapshot()), 10))
-	b.PutClaim(d.room, &logpb.Claim{Owner: owner, Cause: logpb.Claim_CAUSE_RELEASED, History: d.w.Store.history})
+	b.PutClaim(d.room, &logpb.Claim{Owner: owner, Cause: logpb.Claim_CAUSE_RELEASED, Lineage: d.w.Store.lineage})
 }
 
 func TestAQuietRoomRestsAndItsSuccessorAnnouncesNoLoss(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		a := d.listen(t)
-		ada := d.join(d.pass("ada"))
+		ada := d.join(d.admission("ada"))
 		a.settle(d)
 		d.w.Run(2 * owner.TickInterval)
 		ada.ask(`message {}`)
@@ -191,7 +191,7 @@ func TestAQuietRoomRestsAndItsSuccessorAnnouncesNoLoss(t *testing.T) {
 		expect(t, "the log's end", d.w.Store.table.Room(d.room).End, end)
 		expect(t, "the log is trimmed", d.log().First > end, true)
 		d.move((*Worker).Kill)
-		d.join(d.pass("bob"))
+		d.join(d.admission("bob"))
 		a.settle(d)
 		expect(t, "a loss is announced", a.has("desk:events.lost"), false)
 	})
@@ -199,7 +199,7 @@ func TestAQuietRoomRestsAndItsSuccessorAnnouncesNoLoss(t *testing.T) {
 
 func TestALogThatKeepsOthersLossesOutlivesItsOwner(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("ada"))
+		d.join(d.admission("ada"))
 		o := d.owner().Owner(d.room, d.claim().Epoch)
 		o.Propose(&logpb.Entry{Detail: &logpb.Entry_KeepsLosses{KeepsLosses: true}})
 		d.w.Run(owner.SnapshotInterval + owner.TickInterval)

@@ -21,9 +21,9 @@ import (
 // The second gives it names, for good. The first shard commits that by itself, once all have it in their own settings and hear it.
 
 const (
-	// linkPatience is how long workers and gateways have to link to a pending shard.
-	linkPatience = 10 * time.Second
-	linkRecheck  = 100 * time.Millisecond
+	// linkTimeout is how long workers and gateways have to link to a pending shard.
+	linkTimeout = 10 * time.Second
+	linkRecheck = 100 * time.Millisecond
 )
 
 // grow brings the list to the wanted shards, which keep all that have names. Another command may be doing the same.
@@ -162,7 +162,7 @@ func (c *change) awaitLinks(ctx context.Context, list *logpb.ShardList) error {
 			if len(missing) == 0 {
 				break
 			}
-			if time.Since(began) > linkPatience {
+			if time.Since(began) > linkTimeout {
 				return fmt.Errorf("store %s gets no rooms yet, because these do not reach it at %s: %s",
 					pending.set.StoreID(0), strings.Join(pending.listing().GetAddresses(), ","), strings.Join(missing, ", "))
 			}

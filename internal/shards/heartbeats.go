@@ -65,5 +65,5 @@ func (h *heartbeats) send(conn *link.Conn, m *clusterpb.ToStore, follower bool) 
 }
 
 func altersVerdicts(last, beat *clusterpb.Heartbeat) bool {
-	return beat.GetObservers() != last.GetObservers() || beat.GetStopping() != last.GetStopping() || beat.GetPatienceMs() > last.GetPatienceMs()
+	return beat.GetObservers() != last.GetObservers() || beat.GetStopping() != last.GetStopping() || beat.GetTimeoutMs() > last.GetTimeoutMs()
 }

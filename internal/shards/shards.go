@@ -255,5 +255,5 @@ func (s *Set) LastHeartbeat(shard int) *clusterpb.LeaderHeartbeat {
 	return s.shard(shard).lastBeat.Load()
 }
 
-// History names the history that a shard's leader is in, or is 0 if no leader has been heard.
-func (s *Set) History(shard int) uint64 { return s.LastHeartbeat(shard).GetHistory() }
+// Lineage names the lineage that a shard's leader is in, or is 0 if no leader has been heard.
+func (s *Set) Lineage(shard int) uint64 { return s.LastHeartbeat(shard).GetLineage() }

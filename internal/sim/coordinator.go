@@ -17,8 +17,8 @@ import (
 
 const (
 	pollEvery = 250 * time.Millisecond
-	// warmUpPatience is how long the warm-up may go without getting further.
-	warmUpPatience = 20 * time.Second
+	// warmUpTimeout is how long the warm-up may go without getting further.
+	warmUpTimeout = 20 * time.Second
 	// censusLimit ends a run that has lost a host unplanned.
 	censusLimit = time.Minute
 	// overtime is how long a run may go on so that a late fault is judged.
@@ -109,7 +109,7 @@ func (c *coordinator) warmUp(own *share.Share) (unsettled string, err error) {
 			return "", nil
 		case best.Unsettled == 0 || census.Unsettled < best.Unsettled:
 			best, improved = census, time.Now()
-		case time.Since(improved) > warmUpPatience:
+		case time.Since(improved) > warmUpTimeout:
 			unsettled = fmt.Sprintf("the warm-up left %d people waiting, such as: %s", census.Unsettled, census.Example)
 			c.tell("%s", unsettled)
 			return unsettled, nil

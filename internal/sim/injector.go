@@ -15,8 +15,8 @@ import (
 	"github.com/lanternwork/lantern/internal/sim/share"
 )
 
-// wavePatience is how long an upgrade may go without a new wave, once the measured time is over.
-const wavePatience = 2 * time.Minute
+// waveTimeout is how long an upgrade may go without a new wave, once the measured time is over.
+const waveTimeout = 2 * time.Minute
 
 // injector plays the faults for the coordinator, and keeps their timeline.
 type injector struct {
@@ -189,8 +189,8 @@ func (d *injector) awaitUpgrades() {
 	done, finish := context.WithCancel(d.playing)
 	go func() { d.upgrades.Wait(); finish() }()
 	for share.Sleep(done, pollEvery) {
-		if d.now() > max(d.latest(), d.Scenario.Duration)+wavePatience {
-			d.fail(fmt.Errorf("an upgrade has been stuck in one wave for over %v", wavePatience))
+		if d.now() > max(d.latest(), d.Scenario.Duration)+waveTimeout {
+			d.fail(fmt.Errorf("an upgrade has been stuck in one wave for over %v", waveTimeout))
 		}
 	}
 }

@@ -22,8 +22,8 @@ const (
 	recentPings = 100
 	// silenceLimit is how long a host's share may leave a ping unanswered before it counts as lost.
 	silenceLimit = time.Second
-	// routePatience is longer than a round trip between the hosts of a run.
-	routePatience = 100 * time.Millisecond
+	// routeTimeout is longer than a round trip between the hosts of a run.
+	routeTimeout = 100 * time.Millisecond
 )
 
 // watchHost records a fault that the operator makes: from the host's last
@@ -113,7 +113,7 @@ func (d *injector) awaitHost(host *member, server netip.AddrPort) (returning che
 // awaitRoute returns the span in which an address became reachable. It dials afresh each
 // time, since TCP has backed off on the line to the share, which thus heals many seconds late.
 func (d *injector) awaitRoute(ctx context.Context, address netip.AddrPort) check.Span {
-	dialer, failed := net.Dialer{Timeout: routePatience}, d.now()
+	dialer, failed := net.Dialer{Timeout: routeTimeout}, d.now()
 	for share.Sleep(ctx, pingEvery) {
 		tried := d.now()
 		if conn, err := dialer.DialContext(ctx, "tcp", address.String()); err == nil {

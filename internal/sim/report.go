@@ -134,7 +134,7 @@ func (r *Report) writeFigures(w io.Writer) {
 	if r.MessagesAccepted+r.MessagesRefused > 0 {
 		say(w, "  messages\t%d accepted, %d refused", r.MessagesAccepted, r.MessagesRefused)
 	}
-	say(w, "  handoffs\t%d stale packets dropped, %d slots rolled", r.StaleEpochDropped, r.SlotsRolled)
+	say(w, "  handoffs\t%d stale packets dropped, %d slots rolled", r.StaleEpochDropped, r.SSRCChanges)
 	for _, role := range meteredRoles {
 		if cpu, ran := r.CPU[role]; ran {
 			say(w, "  %s\t%.1f CPU-seconds, %.0f MiB", role, cpu, r.RSS[role])

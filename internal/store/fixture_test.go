@@ -147,7 +147,7 @@ func (s *shard) savedRooms() *clusterpb.Shard {
 func contents(log *logpb.Log) map[string]proto.Message {
 	// The first archives are from before a state had these, which follow from the log's claims and positions.
 	state := must(roomreplica.Load(log)).Snapshot()
-	state.Life, state.Era, state.Formers, state.Predecessors, state.Tenures = 0, 0, nil, nil, nil
+	state.MeetingId, state.Era, state.RecentlyDeparted, state.Predecessors, state.Tenures = 0, 0, nil, nil, nil
 	state.BoundaryAt, state.BoundaryUs = 0, 0
 	for _, m := range state.GetMembers() {
 		m.JoinedAt = 0
@@ -176,13 +176,13 @@ func TestWriteFixture(t *testing.T) {
 
 	// One room outlives a restore of the disk.
 	holdMeeting(t, c, "restored")
-	history := s.read("restored").GetClaim().GetHistory()
+	lineage := s.read("restored").GetClaim().GetLineage()
 	check(node.SaveDisk())
 	time.Sleep(time.Second)
 	check(node.Kill())
 	<-node.Exited()
 	check(errors.Join(node.RollBackDisk(), node.Restart(t.Context())))
-	s.await("a claim in the new history", func() bool { return s.read("restored").GetClaim().GetHistory() != history })
+	s.await("a claim in the new history", func() bool { return s.read("restored").GetClaim().GetLineage() != lineage })
 
 	// One has a snapshot and records after it, one a snapshot that is written in pieces, and one records alone.
 	holdMeeting(t, c, "with-snapshot")

@@ -145,7 +145,7 @@ func (l *leader) fence(ctx context.Context) error {
 		}
 		l.clock.resume(ctx)
 		now := time.Now()
-		previous, compared := l.table.Header(), l.beginsHistory()
+		previous, compared := l.table.Header(), l.beginsLineage()
 		restarted := compared && l.table.Len() > 0
 		l.raftTerm = l.member.Term()
 		batch := l.fenceBatch(l.clock.at(now))
@@ -164,7 +164,7 @@ func (l *leader) fence(ctx context.Context) error {
 		if l.table.Len() > 0 {
 			cfg.Outage = now.Sub(l.clock.when(previous.Time))
 		}
-		cfg.Store, cfg.History = l.member.History()
+		cfg.Store, cfg.Lineage = l.member.Lineage()
 		cfg.Kept = l.member.Kept()
 		l.term = lead.New(now, l.table, cfg)
 		if restarted {
@@ -181,18 +181,18 @@ func (l *leader) fence(ctx context.Context) error {
 func (r *replica) fenceBatch(clock int64) []byte {
 	revision := uint64(r.batchlog.Revision())
 	era := r.member.EraOfFence(r.table.Header().Era, revision)
-	switch _, history := r.member.History(); {
+	switch _, lineage := r.member.Lineage(); {
 	case r.table.Header().Time == 0:
 		founding := r.member.FoundedFor()
-		return roomlog.FirstFence(r.table, era, clock, history, founding.Place, r.links.peers.foundingVersion(founding.Version))
-	case r.beginsHistory():
-		return roomlog.FenceHistory(r.table, era, clock, history)
+		return roomlog.FirstFence(r.table, era, clock, lineage, founding.Place, r.links.peers.foundingVersion(founding.Version))
+	case r.beginsLineage():
+		return roomlog.FenceLineage(r.table, era, clock, lineage)
 	}
 	return roomlog.Fence(r.table, era, clock)
 }
 
-// beginsHistory reports whether nothing has been committed since the nodes compared their logs.
-func (r *replica) beginsHistory() bool { return uint64(r.batchlog.Revision()) <= r.member.Kept() }
+// beginsLineage reports whether nothing has been committed since the nodes compared their logs.
+func (r *replica) beginsLineage() bool { return uint64(r.batchlog.Revision()) <= r.member.Kept() }
 
 // progress numbers the last batch. It rises with every batch and every era.
 func (r *replica) progress() uint64 {
@@ -308,7 +308,7 @@ func (l *leader) announceChanges(before roomlog.Header) {
 func (l *leader) sendHeartbeat() {
 	l.links.pin(l.table) // A heartbeat accepts its receiver.
 	beat := &clusterpb.LeaderHeartbeat{Term: l.number, Progress: l.progress(), Era: l.table.Header().Era, Founded: l.table.Header().Founded}
-	beat.Store, beat.History = l.member.History()
+	beat.Store, beat.Lineage = l.member.Lineage()
 	beat.Generation = l.table.Header().Generation()
 	beat.RaftTerm = l.raftTerm
 	beat.TimeUs, beat.Shards, beat.RoomVersion = l.clock.at(time.Now()), l.table.Header().Shards, l.table.Header().Version()

@@ -55,7 +55,7 @@ type moment struct {
 	Answers map[string]string
 }
 
-// sentJoin is a join that a client sent, and what the client then learned of its stay.
+// sentJoin is a join that a client sent, and what the client then learned of its session.
 type sentJoin struct {
 	// Name starts with "old client" if the join does not say how old it is.
 	Name   string
@@ -158,7 +158,7 @@ func (j *sentJoin) ask(s *room.State, now time.Duration) map[string]string {
 	}
 	answers["reloads"] = enter(s, newSecret, admission, now)
 	if j.Participant != 0 {
-		resume := &clusterpb.Resumption{Secret: j.Secret, Participant: j.Participant, Life: j.Life, Served: j.Epoch, Position: j.Position}
+		resume := &clusterpb.Resumption{Secret: j.Secret, Participant: j.Participant, MeetingId: j.Life, Served: j.Epoch, Position: j.Position}
 		answers["resumes"] = resumed(s, resume)
 		rejoin := proto.CloneOf(admission)
 		rejoin.Previous = &signalpb.PreviousStay{Life: j.Life, Participant: j.Participant}

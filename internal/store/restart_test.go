@@ -115,7 +115,7 @@ func checkWholeRestart(t *testing.T, s *virtualShard, outage time.Duration) {
 }
 
 // A node loads the rooms from its own disk before it knows from which log the store goes on.
-func TestANodeKeepsNoRoomFromAHistoryThatWasLost(t *testing.T) {
+func TestANodeKeepsNoRoomFromALineageThatWasLost(t *testing.T) {
 	t.Parallel()
 	m := startMeeting(t)
 	commit := func(batches int) {

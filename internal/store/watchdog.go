@@ -5,11 +5,11 @@ import "time"
 // The watchdog counts ticks and reads no clock, so that a pause of the process is no part of any wait.
 const (
 	watchEvery = 100 * time.Millisecond
-	// minPatience is short enough that an heir serves before anybody is refused.
-	minPatience = 4
-	// neededPatience is for a leader whose heir would wait for this same disk.
-	neededPatience = 12
-	maxPatience    = 30
+	// minTimeout is short enough that an heir serves before anybody is refused.
+	minTimeout = 4
+	// neededTimeout is for a leader whose heir would wait for this same disk.
+	neededTimeout = 12
+	maxTimeout    = 30
 	// gapFactor times a recent gap between batches is still no sign of being stuck.
 	gapFactor = 4
 	// gapMemory is how long a gap counts as recent.
@@ -31,7 +31,7 @@ type progress struct {
 // rooms or its disk is stuck. Raft would leave it there: its
 // heartbeats depend on neither.
 //
-// A leader that is only slow stays, since a new term makes more work. So patience
+// A leader that is only slow stays, since a new term makes more work. So timeout
 // follows the recent gaps between batches. Followers see those too, which gives
 // the heir of a deposed leader four times as long as that one had.
 type watchdog struct {
@@ -66,7 +66,7 @@ func (w *watchdog) tick(seen progress) bool {
 		return false
 	}
 	w.led++
-	if w.led < w.patience(seen) {
+	if w.led < w.timeout(seen) {
 		return false
 	}
 	w.led = 0
@@ -79,15 +79,15 @@ func (w *watchdog) noteGap() {
 	}
 }
 
-func (w *watchdog) patience(seen progress) int {
-	least := minPatience
+func (w *watchdog) timeout(seen progress) int {
+	least := minTimeout
 	switch {
 	case seen.loading:
-		return minPatience
+		return minTimeout
 	case seen.awaitsQuorum:
-		return maxPatience
+		return maxTimeout
 	case seen.needed:
-		least = neededPatience
+		least = neededTimeout
 	}
-	return min(max(gapFactor*w.longest, least), maxPatience)
+	return min(max(gapFactor*w.longest, least), maxTimeout)
 }

@@ -72,7 +72,7 @@ func (s *shard) keepBeating(ctx context.Context, w *fakeWorker, observers uint32
 		heartbeat := &clusterpb.Heartbeat{Capacity: 5000, Stopping: w.stopping.Load(), Observers: observers}
 		now, punctual := time.Now(), s.punctual.Load()
 		if !punctual { // Only a worker that others watch may announce a late heartbeat.
-			heartbeat.Observers, heartbeat.NextMs, heartbeat.PatienceMs = 1, math.MaxUint32, math.MaxUint32
+			heartbeat.Observers, heartbeat.NextMs, heartbeat.TimeoutMs = 1, math.MaxUint32, math.MaxUint32
 		}
 		if !w.silent.Load() {
 			w.store.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Heartbeat{Heartbeat: heartbeat}})

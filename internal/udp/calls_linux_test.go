@@ -43,8 +43,8 @@ func TestSegmentationRestsAfterRefusalsAndComesBack(t *testing.T) {
 		expect(t, receiver, sender.Addr(), want...)
 		return sender.calls.gsoBatches.list[0].count == 2
 	}
-	for i := range gsoPatience + gsoRest {
-		if got := segmented(1); got != (i < gsoPatience) {
+	for i := range gsoTimeout + gsoRest {
+		if got := segmented(1); got != (i < gsoTimeout) {
 			t.Fatalf("send %d was segmented: %v", i, got)
 		}
 	}

@@ -53,9 +53,9 @@ func (t *gsoBatches) form(queue []outgoing, limit uint16) []gsoBatch {
 	return list
 }
 
-// After gsoPatience sends in a row had every GSO batch refused, none is made for gsoRest sends,
+// After gsoTimeout sends in a row had every GSO batch refused, none is made for gsoRest sends,
 // some ten seconds of a busy loop. One client's narrow route does not turn it off for the others.
-const gsoPatience, gsoRest = 8, 4096
+const gsoTimeout, gsoRest = 8, 4096
 
 // gsoSwitch turns segmentation off where the network device cannot do it. Each refused
 // batch costs three system calls, and then one for each datagram.
@@ -81,7 +81,7 @@ func (g *gsoSwitch) settle() {
 		g.failures = 0
 	case g.refused > 0:
 		g.failures++
-		if g.failures >= gsoPatience {
+		if g.failures >= gsoTimeout {
 			g.resting = gsoRest
 		}
 	}

@@ -61,7 +61,7 @@ func (q *Queue) newNotice(kind string, epoch uint64, era uint32, entry *logpb.En
 	notice := &adminpb.Notice{Id: fmt.Sprintf("%016x-%016x", epoch, event.GetPosition()), Type: kind, Era: era, Event: event, Sender: entry.GetSender()}
 	notice.Recording = recording.In(entry).GetShown()
 	if all := entry.GetSummaries(); len(all) > 0 && kind == typeEnded {
-		notice.Stays = &adminpb.Stays{Summaries: all, Omitted: uint32(max(len(entry.GetStays())-len(all), 0))}
+		notice.Stays = &adminpb.Stays{Summaries: all, Omitted: uint32(max(len(entry.GetEndedSessions())-len(all), 0))}
 	} else if len(all) > 0 {
 		notice.Summary = all[0]
 	}

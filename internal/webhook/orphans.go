@@ -8,9 +8,9 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// An ended room's log is kept for lossPatience to announce a loss. After that, one
+// An ended room's log is kept for lossTimeout to announce a loss. After that, one
 // notice stands for all such rooms, or a dead endpoint would fill the store with them.
-const lossPatience = 15 * time.Minute
+const lossTimeout = 15 * time.Minute
 
 // orphans announces the losses of rooms that are gone. Its notice must outlive the worker too,
 // so one room's log is marked, and kept until the notice is delivered. Whoever loads that log owes it.
@@ -56,7 +56,7 @@ func (q *Queue) KeepsLosses(marked bool) bool {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if b := &q.backlog; q.ended && len(b.waiting) == 0 && b.loss != nil && time.Since(b.loss.since) > lossPatience {
+	if b := &q.backlog; q.ended && len(b.waiting) == 0 && b.loss != nil && time.Since(b.loss.since) > lossTimeout {
 		if o.keeper == nil {
 			return true
 		}

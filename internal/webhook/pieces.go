@@ -24,7 +24,7 @@ func (q *Queue) requests(batch []Event) (all []*adminpb.Webhook) {
 	switch notice := batch[0].Notice; {
 	case len(batch) > 1 || sizeInList(whole) <= maxBatchBytes:
 	case notice.GetStays() != nil:
-		return splitStays(whole)
+		return splitSessions(whole)
 	case len(notice.GetEvent().GetMessage().GetData()) > 0:
 		return splitMessage(whole)
 	}
@@ -38,8 +38,8 @@ func idBefore(notice *adminpb.Notice, number int) string {
 	return fmt.Sprintf("%s-%016x-%04x", epoch, notice.Event.Position-1, number)
 }
 
-// splitStays leaves the worst summaries with a meeting's end, and sends the others ahead of it.
-func splitStays(whole *adminpb.Webhook) (all []*adminpb.Webhook) {
+// splitSessions leaves the worst summaries with a meeting's end, and sends the others ahead of it.
+func splitSessions(whole *adminpb.Webhook) (all []*adminpb.Webhook) {
 	const restOfRequest = 4 << 10
 	var parts [][]*signalpb.Summary
 	left := 0

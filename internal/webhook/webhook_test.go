@@ -225,7 +225,7 @@ func TestTheLossOfAnEndedRoomOutlivesItsLog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		idle, e := start(t, http.StatusBadGateway, &logpb.Log{}, 0)
 		keeper, other := endedWithALoss(t, idle.sender), endedWithALoss(t, idle.sender)
-		time.Sleep(maxAge + lossPatience - time.Minute)
+		time.Sleep(maxAge + lossTimeout - time.Minute)
 		if keeper.KeepsLosses(false) {
 			t.Error("it gives up early on telling the app which room it was")
 		}
@@ -320,7 +320,7 @@ func TestNoBatchIsOverTheLimitWithItsEnvelope(t *testing.T) {
 }
 
 func TestTheEndOfALargeMeetingBringsEverybodysSummaryOnceInRequestsThatFit(t *testing.T) {
-	entry := &logpb.Entry{Event: &signalpb.Event{Position: 9}, Stays: make([]*logpb.Stay, 3000)}
+	entry := &logpb.Entry{Event: &signalpb.Event{Position: 9}, EndedSessions: make([]*logpb.EndedSession, 3000)}
 	for id := range uint32(3000) {
 		entry.Summaries = append(entry.Summaries, &signalpb.Summary{Participant: id, Identity: strings.Repeat("\x01", 256)})
 	}

@@ -104,7 +104,7 @@ func (h *heart) calm(beat *clusterpb.Heartbeat) bool {
 func (h *heart) measure(beat *clusterpb.Heartbeat) {
 	load, steadiness := h.worker.Plane.Load(), h.agent.Steadiness()
 	beat.Participants, beat.Load = uint32(load.People), h.load.read(time.Now(), load)
-	beat.PatienceMs, beat.Stutters, beat.Stolen = uint32(steadiness.Patience.Milliseconds()), steadiness.Stutters, steadiness.Stolen
+	beat.TimeoutMs, beat.Stutters, beat.Stolen = uint32(steadiness.Timeout.Milliseconds()), steadiness.Stutters, steadiness.Stolen
 	beat.StallMs, beat.Observers = uint32(steadiness.Longest.Milliseconds()), uint32(len(h.agent.Observers()))
 	beat.NeverLinked, beat.DrainedIn = !h.worker.keepalives.linked.Load(), h.worker.Shards.DrainedIn()
 	beat.Shards, beat.ShortOfMemory = uint32(h.worker.Store.Count()), h.worker.Memory.Short()
@@ -115,7 +115,7 @@ func (h *heart) measure(beat *clusterpb.Heartbeat) {
 func urgent(last, beat *clusterpb.Heartbeat) bool {
 	return beat.Observers == 0 || beat.Observers != last.GetObservers() ||
 		beat.Stopping != last.GetStopping() || beat.Impaired != last.GetImpaired() || beat.Suffering != last.GetSuffering() ||
-		beat.Stutters != last.GetStutters() || beat.NeverLinked != last.GetNeverLinked() || beat.PatienceMs > last.GetPatienceMs()
+		beat.Stutters != last.GetStutters() || beat.NeverLinked != last.GetNeverLinked() || beat.TimeoutMs > last.GetTimeoutMs()
 }
 
 // fromStore takes the store's messages about liveness, and passes the others on.

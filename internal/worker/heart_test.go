@@ -40,7 +40,7 @@ func TestAWorkerThatStartsInANewEraTellsTheAppOnce(t *testing.T) {
 	if !s.Note(0, &clusterpb.Standing{Era: 5, NoticeOwed: true}) {
 		t.Error("a notice that falls due later is not announced")
 	}
-	if standing := (&clusterpb.Standing{Era: 5, NoticeOwed: true, History: 9}); !s.Note(1, standing) || s.Note(1, standing) {
+	if standing := (&clusterpb.Standing{Era: 5, NoticeOwed: true, Lineage: 9}); !s.Note(1, standing) || s.Note(1, standing) {
 		t.Error("a new history should be announced once")
 	}
 }

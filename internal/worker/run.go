@@ -111,7 +111,7 @@ func Run(ctx context.Context, cfg Config) error {
 			})
 		})
 	}
-	defer actor.Watch("a room's owner", &w.oldestTurn, ownerPatience)()
+	defer actor.Watch("a room's owner", &w.oldestTurn, ownerTimeout)()
 	w.Handoffs.Dial = func(l *handoff.Link) {
 		background.Go(func() { l.Dial(serving, cfg.Credentials.ClientTLS(credentials.Worker)) })
 	}

@@ -23,11 +23,11 @@ import (
 )
 
 const (
-	// attachPatience is how long an Attach waits for the Assign that it outran.
-	attachPatience = time.Second
-	epochMemory    = time.Hour
-	// ownerPatience is long, since a stuck owner stops one room's changes, and an exit costs every room a handoff.
-	ownerPatience = 20 * time.Second
+	// attachTimeout is how long an Attach waits for the Assign that it outran.
+	attachTimeout = time.Second
+	epochMemory   = time.Hour
+	// ownerTimeout is long, since a stuck owner stops one room's changes, and an exit costs every room a handoff.
+	ownerTimeout = 20 * time.Second
 )
 
 // Worker routes what the store and the gateways say to the rooms' owners.
@@ -346,7 +346,7 @@ func (w *Worker) Expire() {
 	}
 	for _, room := range slices.Sorted(maps.Keys(w.early)) {
 		w.dropEarly(room, func(early earlySessions) bool {
-			late := now-early.since > attachPatience
+			late := now-early.since > attachTimeout
 			if late {
 				owner.Detach(early.sessions, &clusterpb.Detach{Unassigned: true})
 			}

@@ -11,7 +11,7 @@
 An owner that vouches may have been replaced in what was lost. It and its successors now keep out of that one's blocks and SSRCs.
 
 **Tests.** On real processes: `TestKeysDoNotOutliveBothTheStoreAndTheirOwner`, `TestKeysOutliveAnOwnerThatRanThroughTheStoresRestart`, `TestATicketForAClaimThatTheLogLacksStartsAnEra` and `TestAClientThatKnowsMoreThanTheLogJoinsAgain`.
-`TestKeysOutliveAHistoryOnlyIfTheirOwnerVouchedForTheLog` has the orders of claims. The probes `operator/k2` and `leads/index-twice-k2` are right in one run each.
+`TestKeysOutliveALineageOnlyIfTheirOwnerVouchedForTheLog` has the orders of claims. The probes `operator/k2` and `leads/index-twice-k2` are right in one run each.
 The four tests in `worker/frozen_test.go` fail with the five mutants of those last rules, and Spin's case that was a known failure passes. That case was never shown on real processes: it needs a client that met the successor and still talks to the old owner.
 
 **Cost.** After a comparison of logs each room logs one small entry. If its owner died first, each participant makes a handshake, and the meeting goes on. So do those of a room whose owner was an older build and crashed.

@@ -9,7 +9,7 @@
 **Fix.** Both halves, as in [the design](../late-joins.md). The copy is refused (bug 11). A resume names its meeting, by the client's word or else by its ticket, and an owner neither binds it to another nor sends
 it the end of a stay in another. `Attached` names the meeting too, and both clients end if it has changed.
 
-**Tests.** `TestAResumeStaysInItsMeeting` lets the copy in, as an older gateway would. `TestAResumeNamesItsMeeting`, `TestAStayEndsIfItsMeetingHasChanged` and its twin in the SDK. All fail without the fix.
+**Tests.** `TestAResumeStaysInItsMeeting` lets the copy in, as an older gateway would. `TestAResumeNamesItsMeeting`, `TestASessionEndsIfItsMeetingHasChanged` and its twin in the SDK. All fail without the fix.
 The probe `record/fork` was wrong and is right, with a frozen gateway and with a fault at the client alone.
 
 **Cost.** A few bytes in each resume and `Attached`.

@@ -4,7 +4,7 @@
 
 | Showed as | Cause | Fix | Test |
 | --- | --- | --- | --- |
-| Guests, qualities and talkers of the last stay, after a rejoin | What the application had been told was kept in the session, which a rejoin replaces. A joiner is not told that nobody talks | The client keeps it, and empties the lists before `OnJoined` | `TestARejoinEmptiesTheListsOfTheLastStay` |
+| Guests, qualities and talkers of the last stay, after a rejoin | What the application had been told was kept in the session, which a rejoin replaces. A joiner is not told that nobody talks | The client keeps it, and empties the lists before `OnJoined` | `TestARejoinEmptiesTheListsOfTheLastSession` |
 | `OnKeyframeRequest` after `OnClose` | Nothing closed the queue of callbacks | Every callback goes through `queue`, which takes none after it | `TestNoCallbackFollowsOnClose` |
 | A bot that wrote once its publish was acknowledged lost 6 frames | The acknowledgement can come before the handshake ends | The last second's samples are held until then. A mute drops them | `TestWhatIsWrittenOnceAcknowledgedWaitsForTheHandshake` |
 | `Captured` 13 hours off after a suspend of 7, until a sender report (a lead) | The rollover was guessed from a clock that stands still | From the time of day | `TestCaptureTimesAreRightAfterTheSystemWasSuspended` |

@@ -8,6 +8,6 @@
 
 **Fix.** That mode is deleted: see [version 5](../version-5.md). At version 4, which an unfinished upgrade now has, a call either works as in the last release or is refused.
 
-**Tests.** `TestALockOutlastsAnEmptyRoomBeforeTheUpgradeIsFinished` and `TestAStayThatARestoreLostReplacesNoPhoneBeforeTheUpgradeIsFinished` were marked as expected to fail, and now pass unchanged.
+**Tests.** `TestALockOutlastsAnEmptyRoomBeforeTheUpgradeIsFinished` and `TestASessionThatARestoreLostReplacesNoPhoneBeforeTheUpgradeIsFinished` were marked as expected to fail, and now pass unchanged.
 
 **Cost.** The release c2244db cannot run beside this build, and cannot open its data again once this build has led.

@@ -21,4 +21,4 @@ A second model's review added that a guest who is admitted just as she withdraws
 
 **Cost.** A join that replaces somebody, as after a crash of her browser, takes one more commit and one more small entry.
 
-**Tests.** `TestAJoinThatIsGivenUpInAnOutageReplacesNobody` in `seeded`, `TestAJoinThatIsGivenUpIsWithdrawnAndItsStayIsEnded` and `TestAWithdrawalLetsNobodyInAndMakesNoRoom` in `gateway`, `client/goodbye_test.go`, and "a join that may yet commit is withdrawn" in the SDK.
+**Tests.** `TestAJoinThatIsGivenUpInAnOutageReplacesNobody` in `seeded`, `TestAJoinThatIsGivenUpIsWithdrawnAndItsSessionIsEnded` and `TestAWithdrawalLetsNobodyInAndMakesNoRoom` in `gateway`, `client/goodbye_test.go`, and "a join that may yet commit is withdrawn" in the SDK.

@@ -12,7 +12,7 @@ The gateway's answer now has `undecided`. The Go client's error wraps `ErrUndeci
 That made the answer true, and still left the ghost. So a repeat that cannot be verified now goes to the owner by its secret alone, as a resume does. If the earlier try has got in, or is on its way into the log, she has that stay.
 Otherwise the owner refuses her without an entry, and remembers the secret. When the earlier try comes, its good token lets the owner log the refusal.
 
-**Tests.** `TestAGuestWhoIsTurnedAwayDoesNotGetInByALateCopy`, `TestAJoinThatMayCommitIsNotRefusedForItsRetiredKey` and `TestARepeatThatCannotBeVerifiedFindsItsStayOrShutsItsCopiesOut` each fail without their fix.
+**Tests.** `TestAGuestWhoIsTurnedAwayDoesNotGetInByALateCopy`, `TestAJoinThatMayCommitIsNotRefusedForItsRetiredKey` and `TestARepeatThatCannotBeVerifiedFindsItsSessionOrShutsItsCopiesOut` each fail without their fix.
 
 **Cost.** A denied guest hears of it one commit later. A repeat with a bad token waits for the owner, and so for the end of an outage in which that is not known.
 

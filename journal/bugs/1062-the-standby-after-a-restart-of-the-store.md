@@ -12,4 +12,4 @@
 
 **Left.** A browser still needs signalling if the crash comes before that roll.
 
-**Tests.** `TestACrashLongAfterARestartOfTheStoreNeedsNoGateway` failed before. `TestRolledSlotsReturnThroughTheStandbyWithNoGateway` has the Go client's way.
+**Tests.** `TestACrashLongAfterARestartOfTheStoreNeedsNoGateway` failed before. `TestSlotsWithNewSSRCsReturnThroughTheStandbyWithNoGateway` has the Go client's way.

@@ -26,4 +26,4 @@ A successor waits 10 s for the handshake, where it put the client out after 3. O
 **A handoff in the midst of the handshake,** which lasts two round trips. DTLS state lives only in the one process. A drain could wait for it only before its claim, which the store makes without asking the owner.
 
 **A restart of most store nodes.** The log may then have lost a claim, whose owner used the next block of a player's indexes. The only safe indexes are under a new SSRC, and a player can be told of none. P4 wins.
-`TestAPlayerKeepsItsSessionThroughANewHistoryOfTheStore` is still expected to fail.
+`TestAPlayerKeepsItsSessionThroughANewLineageOfTheStore` is still expected to fail.

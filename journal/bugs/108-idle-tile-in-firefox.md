@@ -8,6 +8,6 @@
 
 **What failed.** Ignoring reports of padding cured Firefox. But it rotated slots that had never been used, and stopped the checkpoints that keep the skipped ids.
 
-**Tests.** `TestAnIdleSlotRotatesBeforeItsNextPictureSeemsOld` and "a tile that was out of sight through three kills" fail without it.
+**Tests.** `TestAnIdleSlotChangesSSRCBeforeItsNextPictureSeemsOld` and "a tile that was out of sight through three kills" fail without it.
 
 **Cost.** Such a slot gets a new SSRC at every third crash. So does one that plays H.264, which has no picture id to reset the count.

@@ -8,6 +8,6 @@
 
 **Fix.** A join that continues the moved stay, with a good token, is answered with the pass.
 
-**Test.** `TestAJoinThatContinuesAMovedStayGetsItsPass` fails without it.
+**Test.** `TestAJoinThatContinuesAMovedSessionGetsItsTransferToken` fails without it.
 
 **Cost.** None.

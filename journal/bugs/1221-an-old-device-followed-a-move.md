@@ -8,6 +8,6 @@
 
 **Fix.** The pass has the time of the move, and does not replace a stay that was asked for later with another token.
 
-**Test.** `TestAPassDoesNotReplaceAStayFromAfterItsMove` fails without it.
+**Test.** `TestATransferTokenDoesNotReplaceASessionFromAfterItsMove` fails without it.
 
 **Cost.** None.

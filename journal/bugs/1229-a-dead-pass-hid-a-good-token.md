@@ -8,6 +8,6 @@
 
 **Fix.** A join that continues a stay then goes by its token.
 
-**Test.** A line of `TestAnExpiredPassOnlyContinuesAStayWithItsHoldersToken` fails without it.
+**Test.** A line of `TestAnExpiredTransferTokenOnlyContinuesASessionWithItsHoldersToken` fails without it.
 
 **Cost.** If her token names another room than the one that she was in, her call still ends.

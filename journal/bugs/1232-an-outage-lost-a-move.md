@@ -8,6 +8,6 @@
 
 **Fix.** Passes lapse by an entry, and the owner counts the last 30 s before it only while it has the store. The log stays until then.
 
-**Test.** `TestAPassOutlastsALongOutage` fails without it.
+**Test.** `TestATransferTokenOutlastsALongOutage` fails without it.
 
 **Cost.** One more entry for each move, and a pass may be kept for 30 s longer.

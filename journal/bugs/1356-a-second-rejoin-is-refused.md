@@ -8,8 +8,8 @@
 
 **Fix.** A rejoin by a pass now has the grants of the stay that it continues. So the pass may also continue a stay that began with a rejoin by token, if it is for this meeting.
 
-**Test.** `TestAPassStillCountsAfterARejoinByToken` was marked as failing. `TestAnOldPassContinuesNoStayInALaterMeeting` guards the other side.
+**Test.** `TestATransferTokenStillCountsAfterARejoinByToken` was marked as failing. `TestAnOldTransferTokenContinuesNoSessionInALaterMeeting` guards the other side.
 
 **Cost.** None. She is still refused if over 1,024 people have left since she did, since the room has then forgotten her grants.
 
-**What failed.** We first took any pass for this meeting. `TestAnOldPassContinuesOnlyItsOwnStay` showed that it could then take over a stay that another page had begun.
+**What failed.** We first took any pass for this meeting. `TestAnOldTransferTokenContinuesOnlyItsOwnSession` showed that it could then take over a stay that another page had begun.

@@ -8,7 +8,7 @@
 
 **Fix.** That guess is now made only if the room's timeline does not reach back to the move. A saved room's does, and shows whether a meeting has ended since.
 
-**Test.** `TestLatePassesOpenTheFirstMeetingAfterTheirMove` fails without it.
+**Test.** `TestLateTransferTokensOpenTheFirstMeetingAfterTheirMove` fails without it.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The change also goes into the pass, and showing such a guest needs a free seat.
 
-**Tests.** `TestAChangeOfGrantsReachesAPassThatIsStillKept` and `TestAnAdmittedHiddenGuestIsShownOnlyIfThereIsASeat` fail without it.
+**Tests.** `TestAChangeOfGrantsReachesATransferTokenThatIsStillKept` and `TestAnAdmittedHiddenGuestIsShownOnlyIfThereIsASeat` fail without it.
 
 **Cost.** None. A pass that she already holds cannot change, so the change then waits for her return.

@@ -12,4 +12,4 @@ To skip the rule only during a fetch would not do, since a starved publisher ans
 
 **Cost.** An old SDK whose microphone was stopped through a crash, or a Go program whose `Sample.Time` stood still, needs a new handshake, as in the last release. Their rooms log nothing for a pause.
 
-**Test.** Both cases of `TestOldSoundThatASuccessorFetchesIsNotTakenForTheEndOfAPause` failed before.
+**Test.** Both cases of `TestOldSoundThatASuccessorHasRetransmittedIsNotTakenForTheEndOfAPause` failed before.

@@ -8,4 +8,4 @@
 
 **Fix.** Both count, the first from the room's last visit. It costs nothing.
 
-**Test.** `TestALatePassStartsNoBreakoutThatHasRunOutOrBeenDeleted`.
+**Test.** `TestALateTransferTokenStartsNoBreakoutThatHasRunOutOrBeenDeleted`.

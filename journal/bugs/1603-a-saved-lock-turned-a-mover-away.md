@@ -8,6 +8,6 @@
 
 **Fix.** The timeline says when it began.
 
-**Test.** `TestAPassOpensASavedRoomThatNobodyHadComeTo` fails without it.
+**Test.** `TestATransferTokenOpensASavedRoomThatNobodyHadComeTo` fails without it.
 
 **Cost.** 10 bytes for each room.

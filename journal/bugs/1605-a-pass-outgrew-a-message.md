@@ -8,6 +8,6 @@
 
 **Fix.** It has the newest 8 KiB of them, besides those of her token's keys.
 
-**Test.** `TestAPassStaysSmallAfterManyLongKeysWereDeleted` fails without it.
+**Test.** `TestATransferTokenStaysSmallAfterManyLongKeysWereDeleted` fails without it.
 
 **Cost.** An older deletion does not reach a room that has its own value for that key, as was already so beyond 64.

@@ -8,6 +8,6 @@
 
 **Fix.** It outlasts only a deletion from before the move.
 
-**Test.** `TestAPassBringsBackNoAttributeThatWasDeletedAfterItsMove` fails without it.
+**Test.** `TestATransferTokenBringsBackNoAttributeThatWasDeletedAfterItsMove` fails without it.
 
 **Cost.** None.

@@ -13,6 +13,6 @@ Letting the token end every earlier denial would have brought 1600 back.
 
 **The laptop.** The record of a hidden stay has its date. Putting such stays in the list would have let an audience push everybody else out of it.
 
-**Tests.** `TestAMuteThatABreakoutLiftedStaysLiftedAfterAReloadThere` and `TestADeviceThatMissedAMoveGivesWayToAHiddenStayThatHasEnded` fail without their fixes.
+**Tests.** `TestAMuteThatABreakoutLiftedStaysLiftedAfterAReloadThere` and `TestADeviceThatMissedAMoveGivesWayToAHiddenSessionThatHasEnded` fail without their fixes.
 
 **Cost.** About 22 bytes for each such gift, and 10 for each hidden stay among the last 1,024 to end.

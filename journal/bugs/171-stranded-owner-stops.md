@@ -17,4 +17,4 @@ A call also fell silent if its owner lost the store while gateways reached no ot
 
 **Later.** Such an owner can commit nothing, and gateways that had the store did not go back to it. So its slots could not roll, and its streams ended with their blocks: HD video after 35 s, and audio after 78 s.
 A worker that has waited a second in vain to hear of an epoch now says so, and the gateway then falls back to the last owner, as in an outage. That one sends it on when the successor starts.
-The gateway also tries again every 10 s, which costs its clients a second without a session. `TestSlotsRollWhileADrainsSuccessorHasLostTheStore` failed before. It needs both workers upgraded, and was not run on real processes.
+The gateway also tries again every 10 s, which costs its clients a second without a session. `TestSlotsChangeSSRCWhileADrainsSuccessorHasLostTheStore` failed before. It needs both workers upgraded, and was not run on real processes.

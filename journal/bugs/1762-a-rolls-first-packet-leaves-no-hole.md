@@ -11,6 +11,6 @@ The tapes also show that a roll sends its keyframe under both SSRCs, so that the
 
 **Fix.** One packet of padding goes on the new SSRC ahead of the keyframe. The freeze now needs both to be lost.
 
-**Test.** `TestAViewerCanAskForTheFirstVideoPacketAfterARoll` failed before. With VP8 in Chromium and Firefox, the freeze fell from 1.2 s to between 0.2 and 0.4 s. The audit's seed was played again on a busy machine, and was void, with nothing broken.
+**Test.** `TestAViewerCanAskForTheFirstVideoPacketAfterAnSSRCChange` failed before. With VP8 in Chromium and Firefox, the freeze fell from 1.2 s to between 0.2 and 0.4 s. The audit's seed was played again on a busy machine, and was void, with nothing broken.
 
 **Cost.** One packet for each roll. Bugs [1690](1690-h264-freezes-at-a-roll.md) and [1691](1691-a-slots-first-packet.md) are left.

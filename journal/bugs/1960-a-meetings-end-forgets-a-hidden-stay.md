@@ -7,4 +7,4 @@ The laptop then came back and started the breakout again, in 3 of 3 runs. After 
 
 **The cause,** from reading. A hidden stay's date is in `Former.wanted_us`, which lasts for one meeting. Only the exits of visible stays outlive the end.
 
-**Fix.** [Invitations](../invitations.md) outlive a meeting, and any other join of hers overtakes one. The test is `TestADeviceThatMissedAMoveGivesWayToAHiddenStayOfAnEndedMeeting`.
+**Fix.** [Invitations](../invitations.md) outlive a meeting, and any other join of hers overtakes one. The test is `TestADeviceThatMissedAMoveGivesWayToAHiddenSessionOfAnEndedMeeting`.

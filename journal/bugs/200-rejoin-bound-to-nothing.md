@@ -9,7 +9,7 @@
 **Fix.** That join names the stay that it continues, by meeting and id (`room/rejoins.go`). It is refused if the meeting is over, if the identity has a later stay that does not continue the same one, or after a removal, whatever its token.
 It has a room made only if a [new era](201-new-era-invites-everybody.md) may have lost that. Ids order stays, so no clock is needed, and no secret, since the field can only keep its sender out.
 
-**Tests.** `TestOnlyAStayThatNothingHasEndedIsContinued`, `TestARejoinMakesOnlyARoomThatANewEraHasJustLost` and `TestARejoinNamesTheLastStayUntilThereIsAnother` fail without it.
+**Tests.** `TestOnlyASessionThatNothingHasEndedIsContinued`, `TestARejoinMakesOnlyARoomThatANewEraHasJustLost` and `TestARejoinNamesTheLastSessionUntilThereIsAnother` fail without it.
 
 **Cost.** A few bytes for each of the last 1,024 departures.
 

@@ -12,7 +12,7 @@ A guest from an earlier era for whom the log has no place waits until she is adm
 
 A resume whose ticket could not be opened skipped the check for a break. It is now taken to date from before any break that her join and her keys do not follow.
 
-**Tests.** `TestOnlyAStayThatNothingHasEndedIsContinued`, `TestOnlyTheFirstMeetingOfAYoungEraContinuesOneThatWasLost`, `TestAGuestWaitsOnInARoomThatHasLostItsPolicy` and `TestAResumeWithoutATicketCrossesNoBreak` fail without it.
+**Tests.** `TestOnlyASessionThatNothingHasEndedIsContinued`, `TestOnlyTheFirstMeetingOfAYoungEraContinuesOneThatWasLost`, `TestAGuestWaitsOnInARoomThatHasLostItsPolicy` and `TestAResumeWithoutATicketCrossesNoBreak` fail without it.
 
 The first draft sent people away if the log had gone back to the end of the meeting before theirs (`TestAMeetingGoesOnThoughTheLogHasGoneBackToTheEndOfTheLast`).
 
@@ -24,10 +24,10 @@ The first draft sent people away if the log had gone back to the end of the meet
 
 | Hole | Cure | Test that failed before |
 | --- | --- | --- |
-| The fix threw out people who were in their call, if the disks had gone back to an earlier meeting, or to a removal that had been overtaken. Ids begin again in each log | Stays are ordered by meeting, and then by id | `TestWhatTheLogHasOfAnEarlierStayKeepsNobodyOut` |
+| The fix threw out people who were in their call, if the disks had gone back to an earlier meeting, or to a removal that had been overtaken. Ids begin again in each log | Stays are ordered by meeting, and then by id | `TestWhatTheLogHasOfAnEarlierSessionKeepsNobodyOut` |
 | A guest's laptop replaced her phone | Her age is looked at before she is told to join again, and her next join is ordered too | `TestAGuestsSleepingLaptopReplacesNoPhoneInANewEra` |
 | A guest got in once she had been off the list | Whoever has waited in a meeting with no policy waits again | `TestAGuestWaitsOnInARoomThatHasLostItsPolicy` |
-| A meeting ended in the new era, its log went, and the next was taken for its heir | A log that has come through an era, or had a rejoin in a young one, stays for 10 minutes | `TestOnlyAStayThatNothingHasEndedIsContinued` |
+| A meeting ended in the new era, its log went, and the next was taken for its heir | A log that has come through an era, or had a rejoin in a young one, stays for 10 minutes | `TestOnlyASessionThatNothingHasEndedIsContinued` |
 | A log of version 2 took any earlier meeting for its own | It too remembers which it continues | `TestAnOlderLogInvitesNobodyFromAnEarlierMeetingInANewEra` |
 
 **A meeting that had ended before the era** was taken for lost too, which we first thought could not be told. A new room's epochs start above those of every deleted one.

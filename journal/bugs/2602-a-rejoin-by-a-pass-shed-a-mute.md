@@ -6,4 +6,4 @@
 
 **The cause.** Every join by a pass put a record into its entry, in place of the room's own. For a rejoin that was made before her last session had ended, and so lacked its muted sources.
 
-**The fix.** A pass is copied once, so a rejoin brings no record. `TestARejoinByAPassShedsNoMuteThatHerClientMayHaveMissed` fails on the old rules.
+**The fix.** A pass is copied once, so a rejoin brings no record. `TestARejoinByATransferTokenShedsNoMuteThatHerClientMayHaveMissed` fails on the old rules.

@@ -15,6 +15,6 @@ Until then, one that came through an older server gives way to any rejoin, and a
 
 A model that tested the fix found that it held for a guest only in a meeting's first epoch, since she names the epoch of her wait and not the meeting's life. The test now moves the room first, and failed so.
 
-**Tests.** `TestARejoinWhoseAnswerAnOlderGatewayLostKeepsNobodyOut`, `TestAGuestWhoMissedHerAdmissionRejoinsOnlyAsHerself` and `TestStaysOfTwoLostLogsAreToldApartThoughTheirIdsAreAlike` failed before.
+**Tests.** `TestARejoinWhoseAnswerAnOlderGatewayLostKeepsNobodyOut`, `TestAGuestWhoMissedHerAdmissionRejoinsOnlyAsHerself` and `TestSessionsOfTwoLostLogsAreToldApartThoughTheirIdsAreAlike` failed before.
 
 **Cost.** A guest's rejoin, or during an upgrade anybody's, can replace a phone that has joined and has yet to finish its handshake.

@@ -15,5 +15,5 @@ and is offered nothing. One that has is never presumed.
 
 **Cost.** One more slot in one checkpoint of each member. A viewer who loses 32,768 packets before her first report needs a new transport, as P5 says.
 
-**Reviewed afterwards.** Both releases carry the field and take no limit from it. But a rotation of the control slot forgot it (`TestAReceiverStillReportsOnceTheControlSlotHasRotated`).
+**Reviewed afterwards.** Both releases carry the field and take no limit from it. But a rotation of the control slot forgot it (`TestAReceiverStillReportsOnceTheControlSlotHasChangedSSRC`).
 A member who comes from an older worker counts as one without reports until her next.

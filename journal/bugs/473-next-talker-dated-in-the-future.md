@@ -12,7 +12,7 @@
 
 **What failed.** The clock belonged to an SSRC, and the lead belongs to the slot. The same model showed the bug again at a roll, where seven crashes alone had built a lead of 250 ms. The clock is now the slot's.
 
-**Test.** `TestTheNextTalkerIsNotDatedByTheLeadThatASlotHasKept` fails if the skew is dropped, and `TestASlotsLeadIsKnownAcrossARoll` failed with a clock for each SSRC.
+**Test.** `TestTheNextTalkerIsNotDatedByTheLeadThatASlotHasKept` fails if the skew is dropped, and `TestASlotsLeadIsKnownAcrossAnSSRCChange` failed with a clock for each SSRC.
 
 **Cost.** Until the next report such a talker is dated late by her uplink's delay.
 

@@ -29,4 +29,4 @@ It was told to join again, as it would have been after a time-out, so little was
 A resume already holds the history from its position until its connection has lasted 20 s. A repeated join now does the same from the position of the join.
 
 We first did that for every join. The mutant "the absent hold the history" was then no longer caught, because the new rule covered for it in a schedule whose client leaves soon after joining. Only a repeat needs it.
-Our first directed test also passed without the fix. `TestALateCopyOfAJoinKeepsTheHistoryWithTheStay` now checks that its copies are served, waits longer, and fails without it.
+Our first directed test also passed without the fix. `TestALateCopyOfAJoinKeepsTheHistoryWithTheSession` now checks that its copies are served, waits longer, and fails without it.

@@ -25,4 +25,4 @@ A model that had not written the change found it as strict.
 
 **Cause.** A successor fetches sound from up to 900 ms before its takeover, and took it for a second afterwards. These clients had no standby left, and needed 700 ms to reach it.
 
-**Fix** (a68081e8). Fetched sound that is 800 ms old when it comes is dropped. In `TestSoundThatWouldBeHeardASecondLateIsNotFetched` it was 1.12 s late.
+**Fix** (a68081e8). Fetched sound that is 800 ms old when it comes is dropped. In `TestSoundThatWouldBeHeardASecondLateIsNotRetransmitted` it was 1.12 s late.

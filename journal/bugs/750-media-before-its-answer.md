@@ -13,4 +13,4 @@ and none for the new section. It seems to give an unknown SSRC to the only secti
 
 Firefox's picture stood still for 1.3 or 3.5 s after a worker's kill or pause, in 6 runs of 6, while its sound was on time. It asked for a keyframe once a second, just when the successor probed its idle slots, which the client had not been told of.
 The fault test had passed all along, since it stopped looking once 20 frames had come. Those slots are no longer probed, and roll in time instead. The gaps were then 65 to 162 ms.
-`TestATetheredClientIsSentNothingOnIdleSlotsAfterACrash` has a mutant.
+`TestAGatewayDTLSClientIsSentNothingOnIdleSlotsAfterACrash` has a mutant.

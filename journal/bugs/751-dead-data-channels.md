@@ -10,4 +10,4 @@ An outside check found the first two, and the measurement of each process's fail
 
 **Left.** A worker cannot tell whether DTLS is fresh. So somebody who has captured a check can draw a silent client's encrypted packets to himself, until that client next sends anything but a check.
 
-**Tests.** `TestAClientThatSendsOnlyDataCanChangeItsAddressAfterAHandoff` and `TestATetheredStayEndsSoonAfterItsGateway` each fail without their fix. The second row has no test in this repository.
+**Tests.** `TestAClientThatSendsOnlyDataCanChangeItsAddressAfterAHandoff` and `TestAGatewayDTLSSessionEndsSoonAfterItsGateway` each fail without their fix. The second row has no test in this repository.

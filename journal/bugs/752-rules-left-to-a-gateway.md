@@ -8,4 +8,4 @@
 
 **Fix.** Both are now the room's rules. A transport names whom it `receives_for`, and the owner clears its slots or ends its stay with hers. A mute is always carried over from a stay whose DTLS ended in a gateway.
 
-**Tests.** `TestASecondConnectionFollowsItsParticipantWithoutItsGateway`, which has a mutant, and `TestAModeratorsMuteOutlastsATetheredStay`.
+**Tests.** `TestASecondConnectionFollowsItsParticipantWithoutItsGateway`, which has a mutant, and `TestAModeratorsMuteOutlastsAGatewayDTLSSession`.

@@ -25,7 +25,7 @@ A nomination also carries the SSRCs, and the Go client confirms them by copying 
 | Ignore feedback until the client has resumed | It cures the estimate, but the keyframe is still lost |
 | Do not nominate such a client | What she publishes would then wait for a gateway too |
 
-**Tests.** `TestSlotsThatRollAtACrashWaitForALateRoute` failed in both ways before. `TestRolledSlotsReturnThroughTheStandbyWithNoGateway` and `TestANominationTellsOfRolledSlots` have the nomination. Both rules have a mutant.
+**Tests.** `TestSlotsThatChangeSSRCAtACrashWaitForALateRoute` failed in both ways before. `TestSlotsWithNewSSRCsReturnThroughTheStandbyWithNoGateway` and `TestANominationTellsOfSlotsWithNewSSRCs` have the nomination. Both rules have a mutant.
 Chromium and Firefox were tried once each way, with signalling and with it cut for 1.5 s, after all store nodes had been killed. Both played on the new SSRCs with no handshake.
 
 **Left.** A browser learns of an SSRC only by its SDP, so a slot of its that rolls needs signalling.

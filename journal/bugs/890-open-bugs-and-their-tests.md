@@ -8,7 +8,7 @@ The scenarios and measurements in the last column were not run again for this li
 | Entry | Marked test | What else shows it, or why there is none |
 | --- | --- | --- |
 | Rooms are not saved, and some answers are not final | `TestALockOutlastsAnEmptyRoomBeforeTheUpgradeIsFinished` (new) | The repeated 404 and the undone drain have none yet: [bug 520](520-repeat-of-a-404.md), [bug 524](524-undo-misses-an-absent-worker.md) |
-| A restore is only partly fenced | `TestAStayThatARestoreLostReplacesNoPhoneBeforeTheUpgradeIsFinished` (new) | The other three need processes of the older release |
+| A restore is only partly fenced | `TestASessionThatARestoreLostReplacesNoPhoneBeforeTheUpgradeIsFinished` (new) | The other three need processes of the older release |
 | Video after a crash waits for a keyframe on lossy links | | A delay that `scenarios/lossy.yaml` measures. `TestACrashOnALossyLinkFreezesForUnderASecond` bounds it |
 | A worker that only its clients have lost is replaced late | | It is the length of a timeout, measured in [its decision](../lost-by-its-clients.md) |
 | A shared screen returns late from a crash | | It needs a real encoder: `sdk/js/test/screen.measure.ts`, [bug 711](711-screens-after-a-crash.md) |
@@ -47,7 +47,7 @@ The scenarios and measurements in the last column were not run again for this li
 | A player goes dark when its relay crashes | | It depends on a real player's pace: [relays](../relay.md) |
 | A frozen relay holds a crashed one's share of their port | | It needs real processes and the kernel's shared ports: [frozen relays](../frozen-processes.md) |
 | A stream is lost with its worker and every relay | | It needs real processes of workers and relays |
-| A WHIP or WHEP session ends | `TestAPlayerKeepsItsSessionThroughANewHistoryOfTheStore` (new) | A move in the handshake and an ICE restart need a real client |
+| A WHIP or WHEP session ends | `TestAPlayerKeepsItsSessionThroughANewLineageOfTheStore` (new) | A move in the handshake and an ICE restart need a real client |
 | A new relay can pass on a replaced worker's packets | `TestARelayThatTheSuccessorCannotReachShutsTheOldOwnerOut` (new) | |
 | A client does not return from a relay | | It needs a real client whose UDP is blocked and then let through |
 | A busy relay gave gaps once | | It was seen once, in `scenarios/bench/relay-cost.yaml` |
@@ -59,7 +59,7 @@ The scenarios and measurements in the last column were not run again for this li
 | A recording is never finished | | No command joins the parts, so a test has nothing to call: [recording](../recording.md) |
 | A lost screen or voice is not listed as a hole | `TestAScreenOfWhichNoPacketEverComesIsAHole` (new) | |
 | A track's file repeats a few pictures | `TestFramesThatTwoPartsHaveAreInTheFileOnce` | |
-| A drain can cost a handshake | `TestKeysOutlastAnyNumberOfDrainsAfterANewHistory` (new) | The case of an unfinished upgrade has none yet |
+| A drain can cost a handshake | `TestKeysOutlastAnyNumberOfDrainsAfterANewLineage` (new) | The case of an unfinished upgrade has none yet |
 | A packet that is late across a drain is lost | `TestAudioThatIsHeldUpAcrossADrainIsHeardWithoutRedundancy`, `TestAudioThatIsHeldUpFor400msAcrossADrainIsStillHeard` | |
 
 The new tests of the relay and the recorder drive the part that decides, which today lacks the fact that it would need. A fix must bring that fact from elsewhere, so it will have to extend their set-up.

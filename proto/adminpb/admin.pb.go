@@ -469,7 +469,7 @@ type Person struct {
 	Tracks      []*signalpb.Track      `protobuf:"bytes,2,rep,name=tracks,proto3" json:"tracks,omitempty"`
 	// Unset if the room's worker does not answer within a second.
 	Connection *signalpb.Connection `protobuf:"bytes,3,opt,name=connection,proto3" json:"connection,omitempty"`
-	// How the stay has gone so far. It is unset whenever the connection is.
+	// How the session has gone so far. It is unset whenever the connection is.
 	Summary       *signalpb.Summary `protobuf:"bytes,410,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -497,7 +497,7 @@ type MemberState struct {
 	Inbound           []*InboundState `protobuf:"bytes,8,rep,name=inbound,proto3" json:"inbound,omitempty"`
 	// Until when its audio is sent with redundancy.
 	LossyUntil int64 `protobuf:"varint,9,opt,name=lossy_until,json=lossyUntil,proto3" json:"lossy_until,omitempty"`
-	// The SSRCs that the old owner could still have rotated to. A successor takes them if its claim has brought none.
+	// The SSRCs that the old owner could still have changed to. A successor takes them if its claim has brought none.
 	FreshSsrcs *SsrcRange `protobuf:"bytes,10,opt,name=fresh_ssrcs,json=freshSsrcs,proto3" json:"fresh_ssrcs,omitempty"`
 	// A time from which on the participant has been allowed to receive media, or 0.
 	ReceivesSince int64 `protobuf:"varint,11,opt,name=receives_since,json=receivesSince,proto3" json:"receives_since,omitempty"`

@@ -53,7 +53,7 @@ type Heartbeat struct {
 	// The next heartbeat on this link comes within this time. If it is 0, that is 200 ms with observers.
 	NextMs uint32 `protobuf:"varint,12,opt,name=next_ms,json=nextMs,proto3" json:"next_ms,omitempty"`
 	// How long the worker may stand still without having failed, by what it has lately seen of its machine.
-	PatienceMs uint32 `protobuf:"varint,13,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	TimeoutMs uint32 `protobuf:"varint,13,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// It has just stood still several times.
 	Stutters bool `protobuf:"varint,14,opt,name=stutters,proto3" json:"stutters,omitempty"`
 	// The share of its machine's time that a hypervisor has taken in the last few seconds.
@@ -190,9 +190,9 @@ func (x *Heartbeat) GetNextMs() uint32 {
 	return 0
 }
 
-func (x *Heartbeat) GetPatienceMs() uint32 {
+func (x *Heartbeat) GetTimeoutMs() uint32 {
 	if x != nil {
-		return x.PatienceMs
+		return x.TimeoutMs
 	}
 	return 0
 }
@@ -900,7 +900,7 @@ var File_clusterpb_liveness_proto protoreflect.FileDescriptor
 
 const file_clusterpb_liveness_proto_rawDesc = "" +
 	"\n" +
-	"\x18clusterpb/liveness.proto\x12\x0flantern.cluster\"\xa9\x05\n" +
+	"\x18clusterpb/liveness.proto\x12\x0flantern.cluster\"\xa7\x05\n" +
 	"\tHeartbeat\x12\x1a\n" +
 	"\bstopping\x18\x01 \x01(\bR\bstopping\x12%\n" +
 	"\x0estop_within_ms\x18\xbc\x05 \x01(\rR\fstopWithinMs\x12\"\n" +
@@ -915,9 +915,9 @@ const file_clusterpb_liveness_proto_rawDesc = "" +
 	" \x01(\rR\tobservers\x12\x1a\n" +
 	"\bimpaired\x18\v \x01(\bR\bimpaired\x12\x1c\n" +
 	"\tsuffering\x18\x16 \x01(\bR\tsuffering\x12\x17\n" +
-	"\anext_ms\x18\f \x01(\rR\x06nextMs\x12\x1f\n" +
-	"\vpatience_ms\x18\r \x01(\rR\n" +
-	"patienceMs\x12\x1a\n" +
+	"\anext_ms\x18\f \x01(\rR\x06nextMs\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\r \x01(\rR\ttimeoutMs\x12\x1a\n" +
 	"\bstutters\x18\x0e \x01(\bR\bstutters\x12\x16\n" +
 	"\x06stolen\x18\x0f \x01(\x02R\x06stolen\x12\x19\n" +
 	"\bstall_ms\x18\x10 \x01(\rR\astallMs\x12!\n" +

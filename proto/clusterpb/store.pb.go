@@ -1234,12 +1234,12 @@ type Standing struct {
 	NoGateways bool `protobuf:"varint,3,opt,name=no_gateways,json=noGateways,proto3" json:"no_gateways,omitempty"`
 	// The shard's era.
 	Era uint32 `protobuf:"varint,60,opt,name=era,proto3" json:"era,omitempty"`
-	// The store may have lost changes before its present history. The worker must tell the app to read its rooms again.
+	// The store may have lost changes before its present lineage. The worker must tell the app to read its rooms again.
 	NoticeOwed bool `protobuf:"varint,80,opt,name=notice_owed,json=noticeOwed,proto3" json:"notice_owed,omitempty"`
 	// The shard makes no new rooms, so no meeting may start in an ended one's log either.
 	Crowded bool `protobuf:"varint,81,opt,name=crowded,proto3" json:"crowded,omitempty"`
-	// That history. A worker tells the app once for each.
-	History uint64 `protobuf:"varint,140,opt,name=history,proto3" json:"history,omitempty"`
+	// That lineage. A worker tells the app once for each.
+	Lineage uint64 `protobuf:"varint,140,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// For workers. Unset while the shard has space for everything.
 	Shortage *Shortage `protobuf:"bytes,120,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	// For gateways. Unset means that the gateway is a witness of every worker.
@@ -1324,9 +1324,9 @@ func (x *Standing) GetCrowded() bool {
 	return false
 }
 
-func (x *Standing) GetHistory() uint64 {
+func (x *Standing) GetLineage() uint64 {
 	if x != nil {
-		return x.History
+		return x.Lineage
 	}
 	return 0
 }
@@ -1751,10 +1751,10 @@ type LeaderHeartbeat struct {
 	// How far apart a worker should space its writes to the link. The leader widens it
 	// as more workers write, so that its packets stay within a budget.
 	WriteGapUs uint32 `protobuf:"varint,5,opt,name=write_gap_us,json=writeGapUs,proto3" json:"write_gap_us,omitempty"`
-	// A history begins at each comparison of logs, which is the only way for a log to go back.
+	// A lineage begins at each comparison of logs, which is the only way for a log to go back.
 	Store   uint64 `protobuf:"fixed64,6,opt,name=store,proto3" json:"store,omitempty"`
 	Era     uint32 `protobuf:"varint,7,opt,name=era,proto3" json:"era,omitempty"`
-	History uint64 `protobuf:"varint,8,opt,name=history,proto3" json:"history,omitempty"`
+	Lineage uint64 `protobuf:"varint,8,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// Only a leader of the previous release reads this, in a last_leader_heartbeat.
 	RaftTerm uint64 `protobuf:"varint,9,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
 	// The era began on empty disks.
@@ -1850,9 +1850,9 @@ func (x *LeaderHeartbeat) GetEra() uint32 {
 	return 0
 }
 
-func (x *LeaderHeartbeat) GetHistory() uint64 {
+func (x *LeaderHeartbeat) GetLineage() uint64 {
 	if x != nil {
-		return x.History
+		return x.Lineage
 	}
 	return 0
 }
@@ -2042,8 +2042,8 @@ type DirectoryCursor struct {
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The workers that this shard has listed.
 	Workers []uint64 `protobuf:"fixed64,3,rep,packed,name=workers,proto3" json:"workers,omitempty"`
-	// As in the last answer. Another history may have used the same revision.
-	History       uint64 `protobuf:"varint,140,opt,name=history,proto3" json:"history,omitempty"`
+	// As in the last answer. Another lineage may have used the same revision.
+	Lineage       uint64 `protobuf:"varint,140,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2099,9 +2099,9 @@ func (x *DirectoryCursor) GetWorkers() []uint64 {
 	return nil
 }
 
-func (x *DirectoryCursor) GetHistory() uint64 {
+func (x *DirectoryCursor) GetLineage() uint64 {
 	if x != nil {
-		return x.History
+		return x.Lineage
 	}
 	return 0
 }
@@ -2519,8 +2519,8 @@ type Kept struct {
 	First            uint64 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
 	SnapshotPosition uint64 `protobuf:"varint,2,opt,name=snapshot_position,json=snapshotPosition,proto3" json:"snapshot_position,omitempty"`
 	SnapshotSize     uint64 `protobuf:"varint,3,opt,name=snapshot_size,json=snapshotSize,proto3" json:"snapshot_size,omitempty"`
-	// As in LeaderHeartbeat. Another history may have had other records at the same positions.
-	History       uint64 `protobuf:"varint,4,opt,name=history,proto3" json:"history,omitempty"`
+	// As in LeaderHeartbeat. Another lineage may have had other records at the same positions.
+	Lineage       uint64 `protobuf:"varint,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2576,9 +2576,9 @@ func (x *Kept) GetSnapshotSize() uint64 {
 	return 0
 }
 
-func (x *Kept) GetHistory() uint64 {
+func (x *Kept) GetLineage() uint64 {
 	if x != nil {
-		return x.History
+		return x.Lineage
 	}
 	return 0
 }
@@ -3439,7 +3439,7 @@ func (x *Release) GetTimeline() *logpb.Timeline {
 
 // Directory tells gateways who owns what. The answer to a Sync comes first, and
 // then each commit's changes. A revision names a state of the list of rooms.
-// Revisions rise, but not by one, and mean the same under every leader of a history.
+// Revisions rise, but not by one, and mean the same under every leader of a lineage.
 type Directory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Workers that are new, so that the gateway can dial them ahead of need.
@@ -3458,8 +3458,8 @@ type Directory struct {
 	// changes overtake them, so a gateway applies those over the finished copy.
 	Page     bool `protobuf:"varint,10,opt,name=page,proto3" json:"page,omitempty"`
 	LastPage bool `protobuf:"varint,11,opt,name=last_page,json=lastPage,proto3" json:"last_page,omitempty"`
-	// With answer: the store's history.
-	History       uint64 `protobuf:"varint,140,opt,name=history,proto3" json:"history,omitempty"`
+	// With answer: the store's lineage.
+	Lineage       uint64 `protobuf:"varint,140,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3564,9 +3564,9 @@ func (x *Directory) GetLastPage() bool {
 	return false
 }
 
-func (x *Directory) GetHistory() uint64 {
+func (x *Directory) GetLineage() uint64 {
 	if x != nil {
-		return x.History
+		return x.Lineage
 	}
 	return 0
 }
@@ -5174,7 +5174,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\vnotice_owed\x18P \x01(\bR\n" +
 	"noticeOwed\x12\x18\n" +
 	"\acrowded\x18Q \x01(\bR\acrowded\x12\x19\n" +
-	"\ahistory\x18\x8c\x01 \x01(\x04R\ahistory\x125\n" +
+	"\alineage\x18\x8c\x01 \x01(\x04R\alineage\x125\n" +
 	"\bshortage\x18x \x01(\v2\x19.lantern.cluster.ShortageR\bshortage\x121\n" +
 	"\x04duty\x18\x96\x01 \x01(\v2\x1c.lantern.cluster.WitnessDutyR\x04duty\x12*\n" +
 	"\x10automatic_agents\x18\xa0\x01 \x03(\tR\x0fautomaticAgents\x12\x1c\n" +
@@ -5223,7 +5223,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"writeGapUs\x12\x14\n" +
 	"\x05store\x18\x06 \x01(\x06R\x05store\x12\x10\n" +
 	"\x03era\x18\a \x01(\rR\x03era\x12\x18\n" +
-	"\ahistory\x18\b \x01(\x04R\ahistory\x12\x1b\n" +
+	"\alineage\x18\b \x01(\x04R\alineage\x12\x1b\n" +
 	"\traft_term\x18\t \x01(\x04R\braftTerm\x12\x19\n" +
 	"\afounded\x18\x8c\x01 \x01(\bR\afounded\x12!\n" +
 	"\froom_version\x18F \x01(\rR\vroomVersion\x12'\n" +
@@ -5245,7 +5245,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x03era\x18\x01 \x01(\rR\x03era\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
 	"\aworkers\x18\x03 \x03(\x06R\aworkers\x12\x19\n" +
-	"\ahistory\x18\x8c\x01 \x01(\x04R\ahistory\"f\n" +
+	"\alineage\x18\x8c\x01 \x01(\x04R\alineage\"f\n" +
 	"\aHolding\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -5281,7 +5281,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12+\n" +
 	"\x11snapshot_position\x18\x02 \x01(\x04R\x10snapshotPosition\x12#\n" +
 	"\rsnapshot_size\x18\x03 \x01(\x04R\fsnapshotSize\x12\x18\n" +
-	"\ahistory\x18\x04 \x01(\x04R\ahistory\"V\n" +
+	"\alineage\x18\x04 \x01(\x04R\alineage\"V\n" +
 	"\bStandbys\x12.\n" +
 	"\x05rooms\x18\x01 \x03(\v2\x18.lantern.cluster.StandbyR\x05rooms\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"\x8d\x01\n" +
@@ -5361,7 +5361,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04page\x18\n" +
 	" \x01(\bR\x04page\x12\x1b\n" +
 	"\tlast_page\x18\v \x01(\bR\blastPage\x12\x19\n" +
-	"\ahistory\x18\x8c\x01 \x01(\x04R\ahistoryJ\x04\b\x01\x10\x02J\x04\b\f\x10\r\"M\n" +
+	"\alineage\x18\x8c\x01 \x01(\x04R\alineageJ\x04\b\x01\x10\x02J\x04\b\f\x10\r\"M\n" +
 	"\tOwnership\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +

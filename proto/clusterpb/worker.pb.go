@@ -315,10 +315,10 @@ type FromWorker struct {
 	// In a keepalive: the store shards that the worker finds available. They tell
 	// a gateway that has lost a shard whether the fault is its own.
 	ShardsAvailable []uint32 `protobuf:"varint,6,rep,packed,name=shards_available,json=shardsAvailable,proto3" json:"shards_available,omitempty"`
-	// With the outcome of a Command that creates: the life of the meeting in which it took effect, or 0 if that is not known.
-	Life uint64 `protobuf:"varint,110,opt,name=life,proto3" json:"life,omitempty"`
+	// With the outcome of a Command that creates: the id of the meeting in which it took effect, or 0 if that is not known.
+	MeetingId uint64 `protobuf:"varint,110,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
 	// With a closed, for somebody who has been moved. The gateway seals it into the message.
-	Pass *logpb.Pass `protobuf:"bytes,180,opt,name=pass,proto3" json:"pass,omitempty"`
+	TransferToken *logpb.TransferToken `protobuf:"bytes,180,opt,name=transfer_token,json=transferToken,proto3" json:"transfer_token,omitempty"`
 	// With news for a whole room: its size, over all gateways.
 	Audience uint32 `protobuf:"varint,8,opt,name=audience,proto3" json:"audience,omitempty"`
 	// In a keepalive: the worker's id, which shows a gateway who answered its dial.
@@ -475,16 +475,16 @@ func (x *FromWorker) GetShardsAvailable() []uint32 {
 	return nil
 }
 
-func (x *FromWorker) GetLife() uint64 {
+func (x *FromWorker) GetMeetingId() uint64 {
 	if x != nil {
-		return x.Life
+		return x.MeetingId
 	}
 	return 0
 }
 
-func (x *FromWorker) GetPass() *logpb.Pass {
+func (x *FromWorker) GetTransferToken() *logpb.TransferToken {
 	if x != nil {
-		return x.Pass
+		return x.TransferToken
 	}
 	return nil
 }
@@ -603,10 +603,10 @@ func (*FromWorker_Roster) isFromWorker_Kind() {}
 
 // Invite asks a room to take some people. Any gateway carries it there, and the answer back. Either may be lost or repeated.
 type Invite struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	From     string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	To       string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
-	FromLife uint64                 `protobuf:"varint,3,opt,name=from_life,json=fromLife,proto3" json:"from_life,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	FromMeetingId uint64                 `protobuf:"varint,3,opt,name=from_meeting_id,json=fromMeetingId,proto3" json:"from_meeting_id,omitempty"`
 	// It names the move, and rises on the clock of the room that asks.
 	AskedUs       int64           `protobuf:"varint,4,opt,name=asked_us,json=askedUs,proto3" json:"asked_us,omitempty"`
 	People        []*Invite_Mover `protobuf:"bytes,5,rep,name=people,proto3" json:"people,omitempty"`
@@ -658,9 +658,9 @@ func (x *Invite) GetTo() string {
 	return ""
 }
 
-func (x *Invite) GetFromLife() uint64 {
+func (x *Invite) GetFromMeetingId() uint64 {
 	if x != nil {
-		return x.FromLife
+		return x.FromMeetingId
 	}
 	return 0
 }
@@ -1012,14 +1012,14 @@ type Attach struct {
 	// epoch on this link, and never uses the number again. 0 asks for a whole roster.
 	Subscription uint64 `protobuf:"varint,9,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	// Any epoch of the meeting that a resume or a guest's join is for, or 0.
-	Life uint64 `protobuf:"varint,40,opt,name=life,proto3" json:"life,omitempty"`
+	MeetingId uint64 `protobuf:"varint,40,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
 	// In place of admission, for a repeated join whose token has expired since. It
 	// holds only for somebody whom the meeting has already, as a participant or a guest.
 	Expired *Admission `protobuf:"bytes,41,opt,name=expired,proto3" json:"expired,omitempty"`
 	// With expired: the client has given the join up, so it does not hold for a guest either.
 	Withdrawn bool `protobuf:"varint,240,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// With expired, which is then empty: the gateway cannot verify the token. Like a resume, the join holds
-	// only for the stay that has its secret, and leaves nothing in the log. From version 5.
+	// only for the session that has its secret, and leaves nothing in the log. From version 5.
 	Unverified bool `protobuf:"varint,241,opt,name=unverified,proto3" json:"unverified,omitempty"`
 	// For a resume: the epoch of the client's last Attached, or 0 if that is not known.
 	Served uint64 `protobuf:"varint,60,opt,name=served,proto3" json:"served,omitempty"`
@@ -1027,7 +1027,7 @@ type Attach struct {
 	Fallback bool `protobuf:"varint,61,opt,name=fallback,proto3" json:"fallback,omitempty"`
 	// With served: the worker that had that epoch.
 	ServedBy uint64 `protobuf:"fixed64,62,opt,name=served_by,json=servedBy,proto3" json:"served_by,omitempty"`
-	// For a resume: if a new era has lost this stay, the gateway has no reason to think that it had ended.
+	// For a resume: if a new era has lost this session, the gateway has no reason to think that it had ended.
 	Recoverable   bool `protobuf:"varint,140,opt,name=recoverable,proto3" json:"recoverable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1126,9 +1126,9 @@ func (x *Attach) GetSubscription() uint64 {
 	return 0
 }
 
-func (x *Attach) GetLife() uint64 {
+func (x *Attach) GetMeetingId() uint64 {
 	if x != nil {
-		return x.Life
+		return x.MeetingId
 	}
 	return 0
 }
@@ -1252,7 +1252,7 @@ type Resumption struct {
 	Position          uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
 	Ssrcs             []uint32               `protobuf:"varint,5,rep,packed,name=ssrcs,proto3" json:"ssrcs,omitempty"`
 	TransportSequence uint32                 `protobuf:"varint,6,opt,name=transport_sequence,json=transportSequence,proto3" json:"transport_sequence,omitempty"`
-	Life              uint64                 `protobuf:"varint,40,opt,name=life,proto3" json:"life,omitempty"`
+	MeetingId         uint64                 `protobuf:"varint,40,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
 	Served            uint64                 `protobuf:"varint,60,opt,name=served,proto3" json:"served,omitempty"`
 	Fallback          bool                   `protobuf:"varint,61,opt,name=fallback,proto3" json:"fallback,omitempty"`
 	ServedBy          uint64                 `protobuf:"fixed64,62,opt,name=served_by,json=servedBy,proto3" json:"served_by,omitempty"`
@@ -1333,9 +1333,9 @@ func (x *Resumption) GetTransportSequence() uint32 {
 	return 0
 }
 
-func (x *Resumption) GetLife() uint64 {
+func (x *Resumption) GetMeetingId() uint64 {
 	if x != nil {
-		return x.Life
+		return x.MeetingId
 	}
 	return 0
 }
@@ -1646,10 +1646,10 @@ type Admission struct {
 	// The participant may change the attributes that her token has.
 	EditableAttributes bool `protobuf:"varint,170,opt,name=editable_attributes,json=editableAttributes,proto3" json:"editable_attributes,omitempty"`
 	// Set if the participant has been moved here. The gateway has filled the rest in from it.
-	Pass *logpb.Pass `protobuf:"bytes,180,opt,name=pass,proto3" json:"pass,omitempty"`
-	// With a pass and previous: the grants and the iat of a newer token that she holds for another room.
+	TransferToken *logpb.TransferToken `protobuf:"bytes,180,opt,name=transfer_token,json=transferToken,proto3" json:"transfer_token,omitempty"`
+	// With a transfer token and previous: the grants and the iat of a newer token that she holds for another room.
 	Limit *logpb.Credentials `protobuf:"bytes,181,opt,name=limit,proto3" json:"limit,omitempty"`
-	// With a pass and previous: she has also shown an unexpired token of her identity, so the pass may be of any age.
+	// With a transfer token and previous: she has also shown an unexpired token of her identity, so the transfer token may be of any age.
 	HasToken bool `protobuf:"varint,700,opt,name=has_token,json=hasToken,proto3" json:"has_token,omitempty"`
 	// As in Join.
 	Tracks []*signalpb.Track `protobuf:"bytes,230,rep,name=tracks,proto3" json:"tracks,omitempty"`
@@ -1787,9 +1787,9 @@ func (x *Admission) GetEditableAttributes() bool {
 	return false
 }
 
-func (x *Admission) GetPass() *logpb.Pass {
+func (x *Admission) GetTransferToken() *logpb.TransferToken {
 	if x != nil {
-		return x.Pass
+		return x.TransferToken
 	}
 	return nil
 }
@@ -1989,7 +1989,7 @@ type Command struct {
 	Retry bool   `protobuf:"varint,5,opt,name=retry,proto3" json:"retry,omitempty"`
 	// The id of the meeting that the caller named. With life_implied, the epoch at which
 	// the gateway found the room. 0 stands for whichever meeting is running.
-	Life uint64 `protobuf:"varint,6,opt,name=life,proto3" json:"life,omitempty"`
+	MeetingId uint64 `protobuf:"varint,6,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
 	// Whom the change is about, or a message's recipient. The owner looks up the id.
 	Identity string `protobuf:"bytes,7,opt,name=identity,proto3" json:"identity,omitempty"`
 	// A hash of the call's Idempotency-Key and body, or 0 if it had no key.
@@ -2010,7 +2010,7 @@ type Command struct {
 	// With a digest: random for each call. A refusal that asks for another try is remembered under this.
 	Attempt uint64 `protobuf:"fixed64,72,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// The caller named no meeting, so life also stands for any that continues it in a new era.
-	LifeImplied bool `protobuf:"varint,90,opt,name=life_implied,json=lifeImplied,proto3" json:"life_implied,omitempty"`
+	MeetingIdImplied bool `protobuf:"varint,90,opt,name=meeting_id_implied,json=meetingIdImplied,proto3" json:"meeting_id_implied,omitempty"`
 	// With life_implied, for a call's first try: the log's last position when the gateway
 	// found the room. The command is not for a meeting that began after that.
 	Position uint64 `protobuf:"varint,110,opt,name=position,proto3" json:"position,omitempty"`
@@ -2103,9 +2103,9 @@ func (x *Command) GetRetry() bool {
 	return false
 }
 
-func (x *Command) GetLife() uint64 {
+func (x *Command) GetMeetingId() uint64 {
 	if x != nil {
-		return x.Life
+		return x.MeetingId
 	}
 	return 0
 }
@@ -2166,9 +2166,9 @@ func (x *Command) GetAttempt() uint64 {
 	return 0
 }
 
-func (x *Command) GetLifeImplied() bool {
+func (x *Command) GetMeetingIdImplied() bool {
 	if x != nil {
-		return x.LifeImplied
+		return x.MeetingIdImplied
 	}
 	return false
 }
@@ -2403,7 +2403,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\tevictions\x18Z \x01(\v2\x1a.lantern.cluster.EvictionsH\x00R\tevictions\x12,\n" +
 	"\x04dtls\x18\xaa\x01 \x01(\v2\x15.lantern.cluster.DtlsH\x00R\x04dtls\x12'\n" +
 	"\x0fstore_available\x18\x0f \x01(\bR\x0estoreAvailableB\x06\n" +
-	"\x04kind\"\xbd\a\n" +
+	"\x04kind\"\xe4\a\n" +
 	"\n" +
 	"FromWorker\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x04R\bsessions\x129\n" +
@@ -2420,19 +2420,20 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\bwelcomes\x18\n" +
 	" \x01(\v2\x19.lantern.cluster.WelcomesH\x00R\bwelcomes\x127\n" +
 	"\x06roster\x18\v \x01(\v2\x1d.lantern.cluster.RosterUpdateH\x00R\x06roster\x12)\n" +
-	"\x10shards_available\x18\x06 \x03(\rR\x0fshardsAvailable\x12\x12\n" +
-	"\x04life\x18n \x01(\x04R\x04life\x12&\n" +
-	"\x04pass\x18\xb4\x01 \x01(\v2\x11.lantern.log.PassR\x04pass\x12\x1a\n" +
+	"\x10shards_available\x18\x06 \x03(\rR\x0fshardsAvailable\x12\x1d\n" +
+	"\n" +
+	"meeting_id\x18n \x01(\x04R\tmeetingId\x12B\n" +
+	"\x0etransfer_token\x18\xb4\x01 \x01(\v2\x1a.lantern.log.TransferTokenR\rtransferToken\x12\x1a\n" +
 	"\baudience\x18\b \x01(\rR\baudience\x12\x16\n" +
 	"\x06worker\x18\t \x01(\x06R\x06worker\x12\"\n" +
 	"\fsubscription\x18\r \x01(\x04R\fsubscription\x128\n" +
 	"\tevictions\x18Z \x01(\v2\x1a.lantern.cluster.EvictionsR\tevictions\x120\n" +
 	"\x06invite\x18\xbd\x05 \x01(\v2\x17.lantern.cluster.InviteR\x06inviteB\x06\n" +
-	"\x04kindJ\x04\b\f\x10\rJ\x04\b[\x10\\J\x06\b\xb6\x01\x10\xb7\x01\"\x92\x02\n" +
+	"\x04kindJ\x04\b\f\x10\rJ\x04\b[\x10\\J\x06\b\xb6\x01\x10\xb7\x01\"\x9d\x02\n" +
 	"\x06Invite\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1b\n" +
-	"\tfrom_life\x18\x03 \x01(\x04R\bfromLife\x12\x19\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12&\n" +
+	"\x0ffrom_meeting_id\x18\x03 \x01(\x04R\rfromMeetingId\x12\x19\n" +
 	"\basked_us\x18\x04 \x01(\x03R\aaskedUs\x125\n" +
 	"\x06people\x18\x05 \x03(\v2\x1d.lantern.cluster.Invite.MoverR\x06people\x1au\n" +
 	"\x05Mover\x12 \n" +
@@ -2459,7 +2460,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x04kind\"m\n" +
 	"\tEvictions\x12#\n" +
 	"\x02of\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x02of\x12;\n" +
-	"\brequests\x18\x02 \x03(\v2\x1f.lantern.cluster.HandoffRequestR\brequests\"\xa9\x04\n" +
+	"\brequests\x18\x02 \x03(\v2\x1f.lantern.cluster.HandoffRequestR\brequests\"\xb4\x04\n" +
 	"\x06Attach\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2469,8 +2470,9 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\bposition\x18\x06 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05ssrcs\x18\a \x03(\rR\x05ssrcs\x12-\n" +
 	"\x12transport_sequence\x18\b \x01(\rR\x11transportSequence\x12\"\n" +
-	"\fsubscription\x18\t \x01(\x04R\fsubscription\x12\x12\n" +
-	"\x04life\x18( \x01(\x04R\x04life\x124\n" +
+	"\fsubscription\x18\t \x01(\x04R\fsubscription\x12\x1d\n" +
+	"\n" +
+	"meeting_id\x18( \x01(\x04R\tmeetingId\x124\n" +
 	"\aexpired\x18) \x01(\v2\x1a.lantern.cluster.AdmissionR\aexpired\x12\x1d\n" +
 	"\twithdrawn\x18\xf0\x01 \x01(\bR\twithdrawn\x12\x1f\n" +
 	"\n" +
@@ -2483,7 +2485,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\aResumes\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
-	"\x05items\x18\x03 \x03(\v2\x1b.lantern.cluster.ResumptionR\x05items\"\xc9\x02\n" +
+	"\x05items\x18\x03 \x03(\v2\x1b.lantern.cluster.ResumptionR\x05items\"\xd4\x02\n" +
 	"\n" +
 	"Resumption\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
@@ -2491,8 +2493,9 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\vparticipant\x18\x03 \x01(\rR\vparticipant\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05ssrcs\x18\x05 \x03(\rR\x05ssrcs\x12-\n" +
-	"\x12transport_sequence\x18\x06 \x01(\rR\x11transportSequence\x12\x12\n" +
-	"\x04life\x18( \x01(\x04R\x04life\x12\x16\n" +
+	"\x12transport_sequence\x18\x06 \x01(\rR\x11transportSequence\x12\x1d\n" +
+	"\n" +
+	"meeting_id\x18( \x01(\x04R\tmeetingId\x12\x16\n" +
 	"\x06served\x18< \x01(\x04R\x06served\x12\x1a\n" +
 	"\bfallback\x18= \x01(\bR\bfallback\x12\x1b\n" +
 	"\tserved_by\x18> \x01(\x06R\bservedBy\x12!\n" +
@@ -2513,7 +2516,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\n" +
 	"RosterItem\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
-	"\aencoded\x18\x02 \x01(\fR\aencoded\"\x84\x06\n" +
+	"\aencoded\x18\x02 \x01(\fR\aencoded\"\xa0\x06\n" +
 	"\tAdmission\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12.\n" +
 	"\x06grants\x18\x02 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x127\n" +
@@ -2529,8 +2532,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\bdelay_us\x18R \x01(\x03R\adelayUs\x128\n" +
 	"\bprevious\x18Z \x01(\v2\x1c.lantern.signal.PreviousStayR\bprevious\x12\"\n" +
 	"\rclock_skew_us\x18[ \x01(\x03R\vclockSkewUs\x120\n" +
-	"\x13editable_attributes\x18\xaa\x01 \x01(\bR\x12editableAttributes\x12&\n" +
-	"\x04pass\x18\xb4\x01 \x01(\v2\x11.lantern.log.PassR\x04pass\x12/\n" +
+	"\x13editable_attributes\x18\xaa\x01 \x01(\bR\x12editableAttributes\x12B\n" +
+	"\x0etransfer_token\x18\xb4\x01 \x01(\v2\x1a.lantern.log.TransferTokenR\rtransferToken\x12/\n" +
 	"\x05limit\x18\xb5\x01 \x01(\v2\x18.lantern.log.CredentialsR\x05limit\x12\x1c\n" +
 	"\thas_token\x18\xbc\x05 \x01(\bR\bhasToken\x12.\n" +
 	"\x06tracks\x18\xe6\x01 \x03(\v2\x15.lantern.signal.TrackR\x06tracks\x12$\n" +
@@ -2544,14 +2547,15 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x03ask\x18\x01 \x01(\bR\x03ask\"<\n" +
 	"\bDelivery\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
-	"\x05event\x18\x02 \x01(\fR\x05event\"\xdb\a\n" +
+	"\x05event\x18\x02 \x01(\fR\x05event\"\xf1\a\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
 	"\x06change\x18\x03 \x01(\v2\x16.lantern.signal.ChangeR\x06change\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05retry\x18\x05 \x01(\bR\x05retry\x12\x12\n" +
-	"\x04life\x18\x06 \x01(\x04R\x04life\x12\x1a\n" +
+	"\x05retry\x18\x05 \x01(\bR\x05retry\x12\x1d\n" +
+	"\n" +
+	"meeting_id\x18\x06 \x01(\x04R\tmeetingId\x12\x1a\n" +
 	"\bidentity\x18\a \x01(\tR\bidentity\x12\x16\n" +
 	"\x06digest\x18\b \x01(\x06R\x06digest\x12\x16\n" +
 	"\x06create\x18\t \x01(\bR\x06create\x12\x18\n" +
@@ -2559,8 +2563,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\bmetadata\x18F \x01(\tH\x00R\bmetadata\x88\x01\x01\x12\x17\n" +
 	"\arest_id\x18P \x01(\x06R\x06restId\x12(\n" +
 	"\rexpected_size\x18G \x01(\rH\x01R\fexpectedSize\x88\x01\x01\x12\x18\n" +
-	"\aattempt\x18H \x01(\x06R\aattempt\x12!\n" +
-	"\flife_implied\x18Z \x01(\bR\vlifeImplied\x12\x1a\n" +
+	"\aattempt\x18H \x01(\x06R\aattempt\x12,\n" +
+	"\x12meeting_id_implied\x18Z \x01(\bR\x10meetingIdImplied\x12\x1a\n" +
 	"\bposition\x18n \x01(\x04R\bposition\x12$\n" +
 	"\x0efirst_tried_us\x18o \x01(\x03R\ffirstTriedUs\x12\x16\n" +
 	"\x06delete\x18x \x01(\bR\x06delete\x12\x1c\n" +
@@ -2624,7 +2628,7 @@ var file_clusterpb_worker_proto_goTypes = []any{
 	(*signalpb.Event)(nil),         // 26: lantern.signal.Event
 	(*signalpb.Connections)(nil),   // 27: lantern.signal.Connections
 	(*AgentAnswer)(nil),            // 28: lantern.cluster.AgentAnswer
-	(*logpb.Pass)(nil),             // 29: lantern.log.Pass
+	(*logpb.TransferToken)(nil),    // 29: lantern.log.TransferToken
 	(*signalpb.Error)(nil),         // 30: lantern.signal.Error
 	(*adminpb.Assignment)(nil),     // 31: lantern.admin.Assignment
 	(*logpb.Worker)(nil),           // 32: lantern.log.Worker
@@ -2667,7 +2671,7 @@ var file_clusterpb_worker_proto_depIdxs = []int32{
 	3,  // 18: lantern.cluster.FromWorker.invited:type_name -> lantern.cluster.Invited
 	10, // 19: lantern.cluster.FromWorker.welcomes:type_name -> lantern.cluster.Welcomes
 	12, // 20: lantern.cluster.FromWorker.roster:type_name -> lantern.cluster.RosterUpdate
-	29, // 21: lantern.cluster.FromWorker.pass:type_name -> lantern.log.Pass
+	29, // 21: lantern.cluster.FromWorker.transfer_token:type_name -> lantern.log.TransferToken
 	6,  // 22: lantern.cluster.FromWorker.evictions:type_name -> lantern.cluster.Evictions
 	2,  // 23: lantern.cluster.FromWorker.invite:type_name -> lantern.cluster.Invite
 	20, // 24: lantern.cluster.Invite.people:type_name -> lantern.cluster.Invite.Mover
@@ -2686,7 +2690,7 @@ var file_clusterpb_worker_proto_depIdxs = []int32{
 	37, // 37: lantern.cluster.Admission.grants:type_name -> lantern.signal.Grants
 	38, // 38: lantern.cluster.Admission.transport:type_name -> lantern.signal.Transport
 	39, // 39: lantern.cluster.Admission.previous:type_name -> lantern.signal.PreviousStay
-	29, // 40: lantern.cluster.Admission.pass:type_name -> lantern.log.Pass
+	29, // 40: lantern.cluster.Admission.transfer_token:type_name -> lantern.log.TransferToken
 	40, // 41: lantern.cluster.Admission.limit:type_name -> lantern.log.Credentials
 	41, // 42: lantern.cluster.Admission.tracks:type_name -> lantern.signal.Track
 	42, // 43: lantern.cluster.Detach.successor:type_name -> lantern.log.Claim

@@ -658,7 +658,7 @@ type Handover struct {
 	// Unset in the question.
 	Call *Call `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
 	// One for each connection.
-	Stays         []*signalpb.Recalled `protobuf:"bytes,3,rep,name=stays,proto3" json:"stays,omitempty"`
+	Sessions      []*signalpb.Recalled `protobuf:"bytes,3,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	Updates       []*UpdateSelf        `protobuf:"bytes,5,rep,name=updates,proto3" json:"updates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -708,9 +708,9 @@ func (x *Handover) GetCall() *Call {
 	return nil
 }
 
-func (x *Handover) GetStays() []*signalpb.Recalled {
+func (x *Handover) GetSessions() []*signalpb.Recalled {
 	if x != nil {
-		return x.Stays
+		return x.Sessions
 	}
 	return nil
 }
@@ -944,11 +944,11 @@ const file_livekitpb_call_proto_rawDesc = "" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x14\n" +
 	"\x05track\x18\x02 \x01(\rR\x05track\x12\x12\n" +
 	"\x04ssrc\x18\x03 \x01(\rR\x04ssrc\x12\x10\n" +
-	"\x03mid\x18\x04 \x01(\tR\x03mid\"\xbe\x01\n" +
+	"\x03mid\x18\x04 \x01(\tR\x03mid\"\xc4\x01\n" +
 	"\bHandover\x12\x14\n" +
 	"\x05asker\x18\x01 \x01(\x06R\x05asker\x12)\n" +
-	"\x04call\x18\x02 \x01(\v2\x15.lantern.livekit.CallR\x04call\x12.\n" +
-	"\x05stays\x18\x03 \x03(\v2\x18.lantern.signal.RecalledR\x05stays\x125\n" +
+	"\x04call\x18\x02 \x01(\v2\x15.lantern.livekit.CallR\x04call\x124\n" +
+	"\bsessions\x18\x03 \x03(\v2\x18.lantern.signal.RecalledR\bsessions\x125\n" +
 	"\aupdates\x18\x05 \x03(\v2\x1b.lantern.livekit.UpdateSelfR\aupdatesJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aB0Z.github.com/lanternwork/lantern/proto/livekitpbb\x06proto3"
 
 var (
@@ -995,7 +995,7 @@ var file_livekitpb_call_proto_depIdxs = []int32{
 	9,  // 10: lantern.livekit.Association.incoming:type_name -> lantern.livekit.Association.Chunk
 	12, // 11: lantern.livekit.Publication.add:type_name -> lantern.livekit.AddTrack
 	0,  // 12: lantern.livekit.Handover.call:type_name -> lantern.livekit.Call
-	13, // 13: lantern.livekit.Handover.stays:type_name -> lantern.signal.Recalled
+	13, // 13: lantern.livekit.Handover.sessions:type_name -> lantern.signal.Recalled
 	14, // 14: lantern.livekit.Handover.updates:type_name -> lantern.livekit.UpdateSelf
 	15, // [15:15] is the sub-list for method output_type
 	15, // [15:15] is the sub-list for method input_type

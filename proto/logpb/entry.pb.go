@@ -29,7 +29,7 @@ type Invitation_Fate int32
 
 const (
 	Invitation_FATE_OPEN Invitation_Fate = 0
-	// It has begun the identity's last stay here.
+	// It has begun the identity's last session here.
 	Invitation_FATE_USED Invitation_Fate = 1
 	// The identity has joined in another way, or has been moved on.
 	Invitation_FATE_OVERTAKEN Invitation_Fate = 2
@@ -120,11 +120,11 @@ type Entry struct {
 	//	*Entry_Invited
 	//	*Entry_ExpectsMovers
 	Detail isEntry_Detail `protobuf_oneof:"detail"`
-	// With a left event, that of the stay. With an ended event, those of all stays, worst first. No decision depends on them.
+	// With a left event, that of the session. With an ended event, those of all sessions, worst first. No decision depends on them.
 	Summaries []*signalpb.Summary `protobuf:"bytes,411,rep,name=summaries,proto3" json:"summaries,omitempty"`
 	// With the join of somebody who was moved here: what holds for her, in place of the room's own record. From version 5.
-	Brought *Former `protobuf:"bytes,181,opt,name=brought,proto3" json:"brought,omitempty"`
-	// With a join: as in Former.
+	Brought *DepartedParticipant `protobuf:"bytes,181,opt,name=brought,proto3" json:"brought,omitempty"`
+	// With a join: as in DepartedParticipant.
 	RejoinedAs *signalpb.Participant `protobuf:"bytes,702,opt,name=rejoined_as,json=rejoinedAs,proto3" json:"rejoined_as,omitempty"`
 	// With a message that has a webhook: its sender's id, identity and name, which the admin API lacks. From version 5.
 	Sender *signalpb.Participant `protobuf:"bytes,182,opt,name=sender,proto3" json:"sender,omitempty"`
@@ -136,8 +136,8 @@ type Entry struct {
 	WallAheadUs int64 `protobuf:"varint,231,opt,name=wall_ahead_us,json=wallAheadUs,proto3" json:"wall_ahead_us,omitempty"`
 	// With an entry that leaves the room's budget well in use: when it is whole again, in microseconds since 1970.
 	BudgetUntilUs int64 `protobuf:"varint,83,opt,name=budget_until_us,json=budgetUntilUs,proto3" json:"budget_until_us,omitempty"`
-	// With a left or an ended event: the stays that it ends.
-	Stays []*Stay `protobuf:"bytes,50,rep,name=stays,proto3" json:"stays,omitempty"`
+	// With a left or an ended event: the sessions that it ends.
+	EndedSessions []*EndedSession `protobuf:"bytes,50,rep,name=ended_sessions,json=stays,proto3" json:"ended_sessions,omitempty"`
 	// The start of the hash of the secret and the token that a guest waits with, or with a
 	// joined event has waited with. From version 3.
 	GuestSecret uint64 `protobuf:"fixed64,51,opt,name=guest_secret,json=guestSecret,proto3" json:"guest_secret,omitempty"`
@@ -375,7 +375,7 @@ func (x *Entry) GetPlacesLapsed() bool {
 	return false
 }
 
-func (x *Entry) GetRecovered() *Former {
+func (x *Entry) GetRecovered() *DepartedParticipant {
 	if x != nil {
 		if x, ok := x.Detail.(*Entry_Recovered); ok {
 			return x.Recovered
@@ -472,7 +472,7 @@ func (x *Entry) GetSummaries() []*signalpb.Summary {
 	return nil
 }
 
-func (x *Entry) GetBrought() *Former {
+func (x *Entry) GetBrought() *DepartedParticipant {
 	if x != nil {
 		return x.Brought
 	}
@@ -521,9 +521,9 @@ func (x *Entry) GetBudgetUntilUs() int64 {
 	return 0
 }
 
-func (x *Entry) GetStays() []*Stay {
+func (x *Entry) GetEndedSessions() []*EndedSession {
 	if x != nil {
-		return x.Stays
+		return x.EndedSessions
 	}
 	return nil
 }
@@ -682,8 +682,8 @@ type Entry_PlacesLapsed struct {
 }
 
 type Entry_Recovered struct {
-	// A new era has lost this stay, and its client is invited to join again. Only its life and id are set.
-	Recovered *Former `protobuf:"bytes,140,opt,name=recovered,proto3,oneof"`
+	// A new era has lost this session, and its client is invited to join again. Only its meeting id and id are set.
+	Recovered *DepartedParticipant `protobuf:"bytes,140,opt,name=recovered,proto3,oneof"`
 }
 
 type Entry_Recording struct {
@@ -707,7 +707,7 @@ type Entry_Tallies struct {
 }
 
 type Entry_LapsedThroughUs struct {
-	// The passes, and the expired tokens of dropped guests, whose time was up by this one no longer count. From version 5.
+	// The transfer tokens, and the expired tokens of dropped guests, whose time was up by this one no longer count. From version 5.
 	LapsedThroughUs int64 `protobuf:"varint,230,opt,name=lapsed_through_us,json=lapsedThroughUs,proto3,oneof"`
 }
 
@@ -852,13 +852,13 @@ func (x *Moving) GetOverride() *Override {
 	return nil
 }
 
-// Pass is what somebody who has been moved joins with. Her client gets it sealed under a key that only gateways have.
-type Pass struct {
+// TransferToken is what somebody who has been moved joins with. Her client gets it sealed under a key that only gateways have.
+type TransferToken struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in Moving.
 	To string `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
 	// The meeting that she has left.
-	FromLife uint64 `protobuf:"varint,2,opt,name=from_life,json=fromLife,proto3" json:"from_life,omitempty"`
+	FromMeetingId uint64 `protobuf:"varint,2,opt,name=from_meeting_id,json=fromLife,proto3" json:"from_meeting_id,omitempty"`
 	// Without an id or grants.
 	Participant *signalpb.Participant `protobuf:"bytes,3,opt,name=participant,proto3" json:"participant,omitempty"`
 	// These three are those of her token.
@@ -866,8 +866,8 @@ type Pass struct {
 	SignedKeys         []string         `protobuf:"bytes,5,rep,name=signed_keys,json=signedKeys,proto3" json:"signed_keys,omitempty"`
 	EditableAttributes bool             `protobuf:"varint,6,opt,name=editable_attributes,json=editableAttributes,proto3" json:"editable_attributes,omitempty"`
 	// What has been decided about her since, and her token's times.
-	Decided *Former `protobuf:"bytes,7,opt,name=decided,proto3" json:"decided,omitempty"`
-	// The gateway that seals it sets these. The time, in microseconds since 1970, counts only for a pass without until_us.
+	Decided *DepartedParticipant `protobuf:"bytes,7,opt,name=decided,proto3" json:"decided,omitempty"`
+	// The gateway that seals it sets these. The time, in microseconds since 1970, counts only for a transfer token without until_us.
 	From      string `protobuf:"bytes,8,opt,name=from,proto3" json:"from,omitempty"`
 	ExpiresUs int64  `protobuf:"varint,9,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
 	// When she was moved, by wall time. Only version 5 reads it.
@@ -880,20 +880,20 @@ type Pass struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Pass) Reset() {
-	*x = Pass{}
+func (x *TransferToken) Reset() {
+	*x = TransferToken{}
 	mi := &file_logpb_entry_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Pass) String() string {
+func (x *TransferToken) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Pass) ProtoMessage() {}
+func (*TransferToken) ProtoMessage() {}
 
-func (x *Pass) ProtoReflect() protoreflect.Message {
+func (x *TransferToken) ProtoReflect() protoreflect.Message {
 	mi := &file_logpb_entry_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -905,119 +905,119 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Pass.ProtoReflect.Descriptor instead.
-func (*Pass) Descriptor() ([]byte, []int) {
+// Deprecated: Use TransferToken.ProtoReflect.Descriptor instead.
+func (*TransferToken) Descriptor() ([]byte, []int) {
 	return file_logpb_entry_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Pass) GetTo() string {
+func (x *TransferToken) GetTo() string {
 	if x != nil {
 		return x.To
 	}
 	return ""
 }
 
-func (x *Pass) GetFromLife() uint64 {
+func (x *TransferToken) GetFromMeetingId() uint64 {
 	if x != nil {
-		return x.FromLife
+		return x.FromMeetingId
 	}
 	return 0
 }
 
-func (x *Pass) GetParticipant() *signalpb.Participant {
+func (x *TransferToken) GetParticipant() *signalpb.Participant {
 	if x != nil {
 		return x.Participant
 	}
 	return nil
 }
 
-func (x *Pass) GetGrants() *signalpb.Grants {
+func (x *TransferToken) GetGrants() *signalpb.Grants {
 	if x != nil {
 		return x.Grants
 	}
 	return nil
 }
 
-func (x *Pass) GetSignedKeys() []string {
+func (x *TransferToken) GetSignedKeys() []string {
 	if x != nil {
 		return x.SignedKeys
 	}
 	return nil
 }
 
-func (x *Pass) GetEditableAttributes() bool {
+func (x *TransferToken) GetEditableAttributes() bool {
 	if x != nil {
 		return x.EditableAttributes
 	}
 	return false
 }
 
-func (x *Pass) GetDecided() *Former {
+func (x *TransferToken) GetDecided() *DepartedParticipant {
 	if x != nil {
 		return x.Decided
 	}
 	return nil
 }
 
-func (x *Pass) GetFrom() string {
+func (x *TransferToken) GetFrom() string {
 	if x != nil {
 		return x.From
 	}
 	return ""
 }
 
-func (x *Pass) GetExpiresUs() int64 {
+func (x *TransferToken) GetExpiresUs() int64 {
 	if x != nil {
 		return x.ExpiresUs
 	}
 	return 0
 }
 
-func (x *Pass) GetMovedUs() int64 {
+func (x *TransferToken) GetMovedUs() int64 {
 	if x != nil {
 		return x.MovedUs
 	}
 	return 0
 }
 
-func (x *Pass) GetInvited() bool {
+func (x *TransferToken) GetInvited() bool {
 	if x != nil {
 		return x.Invited
 	}
 	return false
 }
 
-func (x *Pass) GetUntilUs() int64 {
+func (x *TransferToken) GetUntilUs() int64 {
 	if x != nil {
 		return x.UntilUs
 	}
 	return 0
 }
 
-// KeptPass waits for its holder until a time on the room's clock.
-type KeptPass struct {
+// KeptTransferToken waits for its holder until a time on the room's clock.
+type KeptTransferToken struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SecretHash    []byte                 `protobuf:"bytes,1,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
-	Pass          *Pass                  `protobuf:"bytes,2,opt,name=pass,proto3" json:"pass,omitempty"`
+	TransferToken *TransferToken         `protobuf:"bytes,2,opt,name=transfer_token,json=pass,proto3" json:"transfer_token,omitempty"`
 	UntilUs       int64                  `protobuf:"varint,3,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *KeptPass) Reset() {
-	*x = KeptPass{}
+func (x *KeptTransferToken) Reset() {
+	*x = KeptTransferToken{}
 	mi := &file_logpb_entry_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *KeptPass) String() string {
+func (x *KeptTransferToken) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*KeptPass) ProtoMessage() {}
+func (*KeptTransferToken) ProtoMessage() {}
 
-func (x *KeptPass) ProtoReflect() protoreflect.Message {
+func (x *KeptTransferToken) ProtoReflect() protoreflect.Message {
 	mi := &file_logpb_entry_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1029,26 +1029,26 @@ func (x *KeptPass) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use KeptPass.ProtoReflect.Descriptor instead.
-func (*KeptPass) Descriptor() ([]byte, []int) {
+// Deprecated: Use KeptTransferToken.ProtoReflect.Descriptor instead.
+func (*KeptTransferToken) Descriptor() ([]byte, []int) {
 	return file_logpb_entry_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *KeptPass) GetSecretHash() []byte {
+func (x *KeptTransferToken) GetSecretHash() []byte {
 	if x != nil {
 		return x.SecretHash
 	}
 	return nil
 }
 
-func (x *KeptPass) GetPass() *Pass {
+func (x *KeptTransferToken) GetTransferToken() *TransferToken {
 	if x != nil {
-		return x.Pass
+		return x.TransferToken
 	}
 	return nil
 }
 
-func (x *KeptPass) GetUntilUs() int64 {
+func (x *KeptTransferToken) GetUntilUs() int64 {
 	if x != nil {
 		return x.UntilUs
 	}
@@ -1241,7 +1241,7 @@ func (x *Tallies) GetTallies() []*Tally {
 	return nil
 }
 
-// Tally is what was measured over a part of a stay, in a form that adds up. The fields are those of a Summary.
+// Tally is what was measured over a part of a session, in a form that adds up. The fields are those of a Summary.
 type Tally struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset in a Member.
@@ -1448,7 +1448,7 @@ type Usage struct {
 	Uplink    uint64                 `protobuf:"varint,1,opt,name=uplink,proto3" json:"uplink,omitempty"`
 	Downlink  uint64                 `protobuf:"varint,2,opt,name=downlink,proto3" json:"downlink,omitempty"`
 	Estimated uint64                 `protobuf:"varint,3,opt,name=estimated,proto3" json:"estimated,omitempty"`
-	// Only in a stay's first.
+	// Only in a session's first.
 	FromMs int64 `protobuf:"varint,4,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
 	ToMs   int64 `protobuf:"varint,5,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
 	// In bytes a second, at to_ms.
@@ -1797,7 +1797,7 @@ type Job struct {
 	// Random for each attempt, and 0 once that is given up. Only the bot whose token has it may join.
 	Holder uint64 `protobuf:"fixed64,3,opt,name=holder,proto3" json:"holder,omitempty"`
 	// The subject's participant id when the attempt began.
-	SubjectStay uint32 `protobuf:"varint,4,opt,name=subject_stay,json=subjectStay,proto3" json:"subject_stay,omitempty"`
+	SubjectSession uint32 `protobuf:"varint,4,opt,name=subject_session,json=subjectStay,proto3" json:"subject_session,omitempty"`
 	// The bot of some attempt has been in the room.
 	HasJoined     bool `protobuf:"varint,5,opt,name=has_joined,json=hasJoined,proto3" json:"has_joined,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1855,9 +1855,9 @@ func (x *Job) GetHolder() uint64 {
 	return 0
 }
 
-func (x *Job) GetSubjectStay() uint32 {
+func (x *Job) GetSubjectSession() uint32 {
 	if x != nil {
-		return x.SubjectStay
+		return x.SubjectSession
 	}
 	return 0
 }
@@ -2129,8 +2129,8 @@ func (x *Saving) GetIdleSinceUs() int64 {
 	return 0
 }
 
-// Stay is what it takes to send a participant who is out the rest of its feed. The fields are as in Member.
-type Stay struct {
+// EndedSession is what it takes to send a participant who is out the rest of its feed. The fields are as in Member.
+type EndedSession struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Participant uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
 	SecretHash  []byte                 `protobuf:"bytes,2,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
@@ -2139,25 +2139,25 @@ type Stay struct {
 	ReadsFrom   uint64                 `protobuf:"varint,5,opt,name=reads_from,json=readsFrom,proto3" json:"reads_from,omitempty"`
 	ReadChanges []uint64               `protobuf:"varint,6,rep,packed,name=read_changes,json=readChanges,proto3" json:"read_changes,omitempty"`
 	// As in State.
-	Life          uint64 `protobuf:"varint,7,opt,name=life,proto3" json:"life,omitempty"`
+	MeetingId     uint64 `protobuf:"varint,7,opt,name=meeting_id,json=life,proto3" json:"meeting_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Stay) Reset() {
-	*x = Stay{}
+func (x *EndedSession) Reset() {
+	*x = EndedSession{}
 	mi := &file_logpb_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Stay) String() string {
+func (x *EndedSession) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Stay) ProtoMessage() {}
+func (*EndedSession) ProtoMessage() {}
 
-func (x *Stay) ProtoReflect() protoreflect.Message {
+func (x *EndedSession) ProtoReflect() protoreflect.Message {
 	mi := &file_logpb_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2169,56 +2169,56 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Stay.ProtoReflect.Descriptor instead.
-func (*Stay) Descriptor() ([]byte, []int) {
+// Deprecated: Use EndedSession.ProtoReflect.Descriptor instead.
+func (*EndedSession) Descriptor() ([]byte, []int) {
 	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *Stay) GetParticipant() uint32 {
+func (x *EndedSession) GetParticipant() uint32 {
 	if x != nil {
 		return x.Participant
 	}
 	return 0
 }
 
-func (x *Stay) GetSecretHash() []byte {
+func (x *EndedSession) GetSecretHash() []byte {
 	if x != nil {
 		return x.SecretHash
 	}
 	return nil
 }
 
-func (x *Stay) GetGrants() *signalpb.Grants {
+func (x *EndedSession) GetGrants() *signalpb.Grants {
 	if x != nil {
 		return x.Grants
 	}
 	return nil
 }
 
-func (x *Stay) GetJoinedAt() uint64 {
+func (x *EndedSession) GetJoinedAt() uint64 {
 	if x != nil {
 		return x.JoinedAt
 	}
 	return 0
 }
 
-func (x *Stay) GetReadsFrom() uint64 {
+func (x *EndedSession) GetReadsFrom() uint64 {
 	if x != nil {
 		return x.ReadsFrom
 	}
 	return 0
 }
 
-func (x *Stay) GetReadChanges() []uint64 {
+func (x *EndedSession) GetReadChanges() []uint64 {
 	if x != nil {
 		return x.ReadChanges
 	}
 	return nil
 }
 
-func (x *Stay) GetLife() uint64 {
+func (x *EndedSession) GetMeetingId() uint64 {
 	if x != nil {
-		return x.Life
+		return x.MeetingId
 	}
 	return 0
 }
@@ -2553,10 +2553,10 @@ type Credentials struct {
 	// The participant whose client made this join after a REJOIN, 2^32-1 for a guest, or 0.
 	Continues uint32 `protobuf:"varint,51,opt,name=continues,proto3" json:"continues,omitempty"`
 	// That one's meeting.
-	ContinuesLife uint64 `protobuf:"varint,52,opt,name=continues_life,json=continuesLife,proto3" json:"continues_life,omitempty"`
+	ContinuesMeetingId uint64 `protobuf:"varint,52,opt,name=continues_meeting_id,json=continuesLife,proto3" json:"continues_meeting_id,omitempty"`
 	// The client says how old its joins are, and which stay they continue. Only workers of version 3 read it.
 	DatesJoins bool `protobuf:"varint,53,opt,name=dates_joins,json=datesJoins,proto3" json:"dates_joins,omitempty"`
-	// In a joined entry: the changes of grants that carry over from an earlier stay.
+	// In a joined entry: the changes of grants that carry over from an earlier session.
 	Override *Override `protobuf:"bytes,30,opt,name=override,proto3" json:"override,omitempty"`
 	// The holder may change the attributes that are in her token.
 	EditableAttributes bool `protobuf:"varint,180,opt,name=editable_attributes,json=editableAttributes,proto3" json:"editable_attributes,omitempty"`
@@ -2564,8 +2564,8 @@ type Credentials struct {
 	Admitted bool `protobuf:"varint,230,opt,name=admitted,proto3" json:"admitted,omitempty"`
 	// Only version 5 sets this and reads it, as it may again after a rollback.
 	WantedUs int64 `protobuf:"varint,236,opt,name=wanted_us,json=wantedUs,proto3" json:"wanted_us,omitempty"`
-	// The id of the pass that began this stay, or the first of the stays that it continues, or 0.
-	Pass          uint64 `protobuf:"fixed64,700,opt,name=pass,proto3" json:"pass,omitempty"`
+	// The id of the transfer token that began this session, or the first of the sessions that it continues, or 0.
+	TransferToken uint64 `protobuf:"fixed64,700,opt,name=transfer_token,json=pass,proto3" json:"transfer_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2663,9 +2663,9 @@ func (x *Credentials) GetContinues() uint32 {
 	return 0
 }
 
-func (x *Credentials) GetContinuesLife() uint64 {
+func (x *Credentials) GetContinuesMeetingId() uint64 {
 	if x != nil {
-		return x.ContinuesLife
+		return x.ContinuesMeetingId
 	}
 	return 0
 }
@@ -2705,9 +2705,9 @@ func (x *Credentials) GetWantedUs() int64 {
 	return 0
 }
 
-func (x *Credentials) GetPass() uint64 {
+func (x *Credentials) GetTransferToken() uint64 {
 	if x != nil {
-		return x.Pass
+		return x.TransferToken
 	}
 	return 0
 }
@@ -2890,36 +2890,36 @@ func (x *Superseded) GetGivenUs() map[string]int64 {
 	return nil
 }
 
-// Ruling is the last word on an attribute that the admin API has set or deleted. From version 3.
-type Ruling struct {
+// AttributeOverride is the last word on an attribute that the admin API has set or deleted. From version 3.
+type AttributeOverride struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Value string                 `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
 	// Only a token that was issued after this overrules it.
 	CutoffUs int64 `protobuf:"varint,2,opt,name=cutoff_us,json=cutoffUs,proto3" json:"cutoff_us,omitempty"`
 	// One has, and value is that of the newest token, which holds against older ones.
 	Superseded bool `protobuf:"varint,3,opt,name=superseded,proto3" json:"superseded,omitempty"`
-	// The key was deleted, and its holder has set it since. So this imposes nothing, and only outranks older rulings. From version 5.
+	// The key was deleted, and its holder has set it since. So this imposes nothing, and only outranks older attribute overrides. From version 5.
 	Reclaimed bool `protobuf:"varint,230,opt,name=reclaimed,proto3" json:"reclaimed,omitempty"`
-	// It came with a pass, and this room has never ruled on its key.
+	// It came with a transfer token, and this room has never ruled on its key.
 	Brought       bool `protobuf:"varint,700,opt,name=brought,proto3" json:"brought,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Ruling) Reset() {
-	*x = Ruling{}
+func (x *AttributeOverride) Reset() {
+	*x = AttributeOverride{}
 	mi := &file_logpb_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Ruling) String() string {
+func (x *AttributeOverride) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Ruling) ProtoMessage() {}
+func (*AttributeOverride) ProtoMessage() {}
 
-func (x *Ruling) ProtoReflect() protoreflect.Message {
+func (x *AttributeOverride) ProtoReflect() protoreflect.Message {
 	mi := &file_logpb_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2931,40 +2931,40 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
-func (*Ruling) Descriptor() ([]byte, []int) {
+// Deprecated: Use AttributeOverride.ProtoReflect.Descriptor instead.
+func (*AttributeOverride) Descriptor() ([]byte, []int) {
 	return file_logpb_entry_proto_rawDescGZIP(), []int{25}
 }
 
-func (x *Ruling) GetValue() string {
+func (x *AttributeOverride) GetValue() string {
 	if x != nil {
 		return x.Value
 	}
 	return ""
 }
 
-func (x *Ruling) GetCutoffUs() int64 {
+func (x *AttributeOverride) GetCutoffUs() int64 {
 	if x != nil {
 		return x.CutoffUs
 	}
 	return 0
 }
 
-func (x *Ruling) GetSuperseded() bool {
+func (x *AttributeOverride) GetSuperseded() bool {
 	if x != nil {
 		return x.Superseded
 	}
 	return false
 }
 
-func (x *Ruling) GetReclaimed() bool {
+func (x *AttributeOverride) GetReclaimed() bool {
 	if x != nil {
 		return x.Reclaimed
 	}
 	return false
 }
 
-func (x *Ruling) GetBrought() bool {
+func (x *AttributeOverride) GetBrought() bool {
 	if x != nil {
 		return x.Brought
 	}
@@ -2977,7 +2977,7 @@ type Guest struct {
 	Guest     *signalpb.Guest        `protobuf:"bytes,1,opt,name=guest,proto3" json:"guest,omitempty"`
 	IssuedUs  int64                  `protobuf:"varint,2,opt,name=issued_us,json=issuedUs,proto3" json:"issued_us,omitempty"`
 	ExpiresUs int64                  `protobuf:"varint,3,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
-	// She waited in a history that the store has lost, so she waits on until the policy is next set.
+	// She waited in a lineage that the store has lost, so she waits on until the policy is next set.
 	Unplaced bool `protobuf:"varint,50,opt,name=unplaced,proto3" json:"unplaced,omitempty"`
 	// Those that she would join with. From version 5.
 	Grants        *signalpb.Grants `protobuf:"bytes,230,opt,name=grants,proto3" json:"grants,omitempty"`
@@ -3058,7 +3058,7 @@ type Exit struct {
 	Participant uint32 `protobuf:"varint,2,opt,name=participant,proto3" json:"participant,omitempty"`
 	// For a guest, in microseconds since 1970. It is 0 once her time to come back has lapsed.
 	TimeUs int64 `protobuf:"varint,3,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
-	// For a stay: as in its Credentials.
+	// For a session: as in its Credentials.
 	WantedUs      int64 `protobuf:"varint,4,opt,name=wanted_us,json=wantedUs,proto3" json:"wanted_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3866,7 +3866,7 @@ type State struct {
 	// of their join may still be on its way.
 	Departed []uint64 `protobuf:"fixed64,11,rep,packed,name=departed,proto3" json:"departed,omitempty"`
 	// The epoch in which the present meeting began, or 0 if that is not known.
-	Life uint64 `protobuf:"varint,12,opt,name=life,proto3" json:"life,omitempty"`
+	MeetingId uint64 `protobuf:"varint,12,opt,name=meeting_id,json=life,proto3" json:"meeting_id,omitempty"`
 	// The position and the time at which a meeting last began or ended, other than for a new era.
 	// The time is in microseconds since 1970. Both are 0 if they are not known.
 	BoundaryAt uint64 `protobuf:"varint,110,opt,name=boundary_at,json=boundaryAt,proto3" json:"boundary_at,omitempty"`
@@ -3882,22 +3882,22 @@ type State struct {
 	RepeatableUntilUs int64  `protobuf:"varint,17,opt,name=repeatable_until_us,json=repeatableUntilUs,proto3" json:"repeatable_until_us,omitempty"`
 	WebhooksLost      uint64 `protobuf:"varint,18,opt,name=webhooks_lost,json=webhooksLost,proto3" json:"webhooks_lost,omitempty"`
 	// Those who left the meeting last, oldest first.
-	Formers []*Former        `protobuf:"bytes,19,rep,name=formers,proto3" json:"formers,omitempty"`
-	Policy  *signalpb.Policy `protobuf:"bytes,30,opt,name=policy,proto3" json:"policy,omitempty"`
+	RecentlyDeparted []*DepartedParticipant `protobuf:"bytes,19,rep,name=recently_departed,json=formers,proto3" json:"recently_departed,omitempty"`
+	Policy           *signalpb.Policy       `protobuf:"bytes,30,opt,name=policy,proto3" json:"policy,omitempty"`
 	// Oldest first.
 	Guests []*Guest `protobuf:"bytes,31,rep,name=guests,proto3" json:"guests,omitempty"`
 	// The furthest that a token's iat has been ahead of the room's clock at its join, or 0. From version 6 it may be negative.
 	IssuerAheadUs int64     `protobuf:"varint,32,opt,name=issuer_ahead_us,json=issuerAheadUs,proto3" json:"issuer_ahead_us,omitempty"`
 	Arrivals      *Arrivals `protobuf:"bytes,50,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
 	KeepsLosses   bool      `protobuf:"varint,60,opt,name=keeps_losses,json=keepsLosses,proto3" json:"keeps_losses,omitempty"`
-	// The store's history in which the log is known to have every index ceiling, or 0 if that is not known.
-	History uint64 `protobuf:"varint,65,opt,name=history,proto3" json:"history,omitempty"`
+	// The store's lineage in which the log is known to have every index ceiling, or 0 if that is not known.
+	Lineage uint64 `protobuf:"varint,65,opt,name=lineage,json=history,proto3" json:"lineage,omitempty"`
 	// The room was drained before its owner had vouched for the log.
 	Unvouched bool `protobuf:"varint,66,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
 	// The last few, oldest first.
 	Breaks []*Break `protobuf:"bytes,67,rep,name=breaks,proto3" json:"breaks,omitempty"`
-	// Those who left before the formers, and about whom something was decided, by identity. From version 3.
-	Decided []*Former `protobuf:"bytes,70,rep,name=decided,proto3" json:"decided,omitempty"`
+	// Those who left before the recently departed, and about whom something was decided, by identity. From version 3.
+	Decided []*DepartedParticipant `protobuf:"bytes,70,rep,name=decided,proto3" json:"decided,omitempty"`
 	// The start of the identity's hash for the others, oldest first. From version 3.
 	Attended []uint64 `protobuf:"fixed64,71,rep,packed,name=attended,proto3" json:"attended,omitempty"`
 	// The latest in any entry.
@@ -3909,15 +3909,15 @@ type State struct {
 	Predecessors []*Predecessor `protobuf:"bytes,90,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
 	// As in the last entry that could have one.
 	ClockSkewUs int64 `protobuf:"varint,93,opt,name=clock_skew_us,json=clockSkewUs,proto3" json:"clock_skew_us,omitempty"`
-	// Those who left before the formers and are not among the decided, if they were removed or may be invited back. From version 3.
-	Sleepers []*Former `protobuf:"bytes,96,rep,name=sleepers,proto3" json:"sleepers,omitempty"`
+	// Those who left before the recently departed and are not among the decided, if they were removed or may be invited back. From version 3.
+	EarlierDeparted []*DepartedParticipant `protobuf:"bytes,96,rep,name=earlier_departed,json=sleepers,proto3" json:"earlier_departed,omitempty"`
 	// Those of the last claims, oldest first. No entry depends on them.
 	Tenures []*Tenure `protobuf:"bytes,98,rep,name=tenures,proto3" json:"tenures,omitempty"`
 	// The store's era, as of the last claim.
 	Era uint32 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`
-	// What the present meeting continues from earlier eras: the life of each meeting that an era
-	// interrupted, and the life and id of each stay that was recovered.
-	Continued []*Former `protobuf:"bytes,141,rep,name=continued,proto3" json:"continued,omitempty"`
+	// What the present meeting continues from earlier eras: the id of each meeting that an era
+	// interrupted, and the meeting id and id of each session that was recovered.
+	Continued []*DepartedParticipant `protobuf:"bytes,141,rep,name=continued,proto3" json:"continued,omitempty"`
 	// Unset if the room is not saved. From version 4, as are the next two.
 	Saved *Saved `protobuf:"bytes,120,opt,name=saved,proto3" json:"saved,omitempty"`
 	// When a guest, or a participant who is not hidden, last came or left. 0 if nobody has come to the meeting.
@@ -3931,10 +3931,10 @@ type State struct {
 	// From version 6.
 	Agents *Agents `protobuf:"bytes,162,opt,name=agents,proto3" json:"agents,omitempty"`
 	// Oldest first. From version 5.
-	Passes []*KeptPass `protobuf:"bytes,180,rep,name=passes,proto3" json:"passes,omitempty"`
-	// Those of the meeting's last visible stays, and of its last guests, oldest first.
-	StayExits  []*Exit `protobuf:"bytes,230,rep,name=stay_exits,json=stayExits,proto3" json:"stay_exits,omitempty"`
-	GuestExits []*Exit `protobuf:"bytes,231,rep,name=guest_exits,json=guestExits,proto3" json:"guest_exits,omitempty"`
+	TransferTokens []*KeptTransferToken `protobuf:"bytes,180,rep,name=transfer_tokens,json=passes,proto3" json:"transfer_tokens,omitempty"`
+	// Those of the meeting's last visible sessions, and of its last guests, oldest first.
+	SessionExits []*Exit `protobuf:"bytes,230,rep,name=session_exits,json=stayExits,proto3" json:"session_exits,omitempty"`
+	GuestExits   []*Exit `protobuf:"bytes,231,rep,name=guest_exits,json=guestExits,proto3" json:"guest_exits,omitempty"`
 	// From version 5, as is the next.
 	Timeline *Timeline `protobuf:"bytes,520,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// How many people are announced for the meeting.
@@ -4057,9 +4057,9 @@ func (x *State) GetDeparted() []uint64 {
 	return nil
 }
 
-func (x *State) GetLife() uint64 {
+func (x *State) GetMeetingId() uint64 {
 	if x != nil {
-		return x.Life
+		return x.MeetingId
 	}
 	return 0
 }
@@ -4120,9 +4120,9 @@ func (x *State) GetWebhooksLost() uint64 {
 	return 0
 }
 
-func (x *State) GetFormers() []*Former {
+func (x *State) GetRecentlyDeparted() []*DepartedParticipant {
 	if x != nil {
-		return x.Formers
+		return x.RecentlyDeparted
 	}
 	return nil
 }
@@ -4162,9 +4162,9 @@ func (x *State) GetKeepsLosses() bool {
 	return false
 }
 
-func (x *State) GetHistory() uint64 {
+func (x *State) GetLineage() uint64 {
 	if x != nil {
-		return x.History
+		return x.Lineage
 	}
 	return 0
 }
@@ -4183,7 +4183,7 @@ func (x *State) GetBreaks() []*Break {
 	return nil
 }
 
-func (x *State) GetDecided() []*Former {
+func (x *State) GetDecided() []*DepartedParticipant {
 	if x != nil {
 		return x.Decided
 	}
@@ -4225,9 +4225,9 @@ func (x *State) GetClockSkewUs() int64 {
 	return 0
 }
 
-func (x *State) GetSleepers() []*Former {
+func (x *State) GetEarlierDeparted() []*DepartedParticipant {
 	if x != nil {
-		return x.Sleepers
+		return x.EarlierDeparted
 	}
 	return nil
 }
@@ -4246,7 +4246,7 @@ func (x *State) GetEra() uint32 {
 	return 0
 }
 
-func (x *State) GetContinued() []*Former {
+func (x *State) GetContinued() []*DepartedParticipant {
 	if x != nil {
 		return x.Continued
 	}
@@ -4295,16 +4295,16 @@ func (x *State) GetAgents() *Agents {
 	return nil
 }
 
-func (x *State) GetPasses() []*KeptPass {
+func (x *State) GetTransferTokens() []*KeptTransferToken {
 	if x != nil {
-		return x.Passes
+		return x.TransferTokens
 	}
 	return nil
 }
 
-func (x *State) GetStayExits() []*Exit {
+func (x *State) GetSessionExits() []*Exit {
 	if x != nil {
-		return x.StayExits
+		return x.SessionExits
 	}
 	return nil
 }
@@ -4516,8 +4516,8 @@ func (x *Break) GetPosition() uint64 {
 	return 0
 }
 
-// Former is what still holds for an identity that has left, and may come back.
-type Former struct {
+// DepartedParticipant is what still holds for an identity that has left, and may come back.
+type DepartedParticipant struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Identity string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	// As in Credentials.
@@ -4539,11 +4539,11 @@ type Former struct {
 	// In place of timed_out, once a new era has begun: it had timed out, or the era put it out. From version 3.
 	Interrupted uint64 `protobuf:"fixed64,53,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
 	// The meeting that it was in, or was removed from. From version 3.
-	Life uint64 `protobuf:"varint,54,opt,name=life,proto3" json:"life,omitempty"`
+	MeetingId uint64 `protobuf:"varint,54,opt,name=meeting_id,json=life,proto3" json:"meeting_id,omitempty"`
 	// As in Credentials. From version 3.
-	ContinuesLife uint64 `protobuf:"varint,55,opt,name=continues_life,json=continuesLife,proto3" json:"continues_life,omitempty"`
-	DatesJoins    bool   `protobuf:"varint,56,opt,name=dates_joins,json=datesJoins,proto3" json:"dates_joins,omitempty"`
-	// An older server passed its join on, and dropped any stay that it continued. From version 3.
+	ContinuesMeetingId uint64 `protobuf:"varint,55,opt,name=continues_meeting_id,json=continuesLife,proto3" json:"continues_meeting_id,omitempty"`
+	DatesJoins         bool   `protobuf:"varint,56,opt,name=dates_joins,json=datesJoins,proto3" json:"dates_joins,omitempty"`
+	// An older server passed its join on, and dropped any session that it continued. From version 3.
 	MayContinue bool `protobuf:"varint,57,opt,name=may_continue,json=mayContinue,proto3" json:"may_continue,omitempty"`
 	// Nothing shows that its client had the answer to its join. From version 3.
 	Unanswered bool `protobuf:"varint,58,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
@@ -4552,28 +4552,28 @@ type Former struct {
 	// Those of its token, while it is among the last to leave and has no override. From version 5.
 	Grants *signalpb.Grants `protobuf:"bytes,231,opt,name=grants,proto3" json:"grants,omitempty"`
 	// As in Credentials.
-	Pass uint64 `protobuf:"fixed64,700,opt,name=pass,proto3" json:"pass,omitempty"`
-	// The name and the attributes of the newest token, if that has continued a stay which a pass began.
-	RejoinedAs    *signalpb.Participant `protobuf:"bytes,701,opt,name=rejoined_as,json=rejoinedAs,proto3" json:"rejoined_as,omitempty"`
-	Rulings       map[string]*Ruling    `protobuf:"bytes,70,rep,name=rulings,proto3" json:"rulings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TransferToken uint64 `protobuf:"fixed64,700,opt,name=transfer_token,json=pass,proto3" json:"transfer_token,omitempty"`
+	// The name and the attributes of the newest token, if that has continued a session which a transfer token began.
+	RejoinedAs         *signalpb.Participant         `protobuf:"bytes,701,opt,name=rejoined_as,json=rejoinedAs,proto3" json:"rejoined_as,omitempty"`
+	AttributeOverrides map[string]*AttributeOverride `protobuf:"bytes,70,rep,name=attribute_overrides,json=rulings,proto3" json:"attribute_overrides,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
-func (x *Former) Reset() {
-	*x = Former{}
+func (x *DepartedParticipant) Reset() {
+	*x = DepartedParticipant{}
 	mi := &file_logpb_entry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Former) String() string {
+func (x *DepartedParticipant) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Former) ProtoMessage() {}
+func (*DepartedParticipant) ProtoMessage() {}
 
-func (x *Former) ProtoReflect() protoreflect.Message {
+func (x *DepartedParticipant) ProtoReflect() protoreflect.Message {
 	mi := &file_logpb_entry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -4585,161 +4585,161 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Former.ProtoReflect.Descriptor instead.
-func (*Former) Descriptor() ([]byte, []int) {
+// Deprecated: Use DepartedParticipant.ProtoReflect.Descriptor instead.
+func (*DepartedParticipant) Descriptor() ([]byte, []int) {
 	return file_logpb_entry_proto_rawDescGZIP(), []int{39}
 }
 
-func (x *Former) GetIdentity() string {
+func (x *DepartedParticipant) GetIdentity() string {
 	if x != nil {
 		return x.Identity
 	}
 	return ""
 }
 
-func (x *Former) GetIssuedUs() int64 {
+func (x *DepartedParticipant) GetIssuedUs() int64 {
 	if x != nil {
 		return x.IssuedUs
 	}
 	return 0
 }
 
-func (x *Former) GetExpiresUs() int64 {
+func (x *DepartedParticipant) GetExpiresUs() int64 {
 	if x != nil {
 		return x.ExpiresUs
 	}
 	return 0
 }
 
-func (x *Former) GetAdminAttributes() map[string]string {
+func (x *DepartedParticipant) GetAdminAttributes() map[string]string {
 	if x != nil {
 		return x.AdminAttributes
 	}
 	return nil
 }
 
-func (x *Former) GetAdminSetUs() int64 {
+func (x *DepartedParticipant) GetAdminSetUs() int64 {
 	if x != nil {
 		return x.AdminSetUs
 	}
 	return 0
 }
 
-func (x *Former) GetTimedOut() uint64 {
+func (x *DepartedParticipant) GetTimedOut() uint64 {
 	if x != nil {
 		return x.TimedOut
 	}
 	return 0
 }
 
-func (x *Former) GetOverride() *Override {
+func (x *DepartedParticipant) GetOverride() *Override {
 	if x != nil {
 		return x.Override
 	}
 	return nil
 }
 
-func (x *Former) GetRemoved() bool {
+func (x *DepartedParticipant) GetRemoved() bool {
 	if x != nil {
 		return x.Removed
 	}
 	return false
 }
 
-func (x *Former) GetSilenced() []signalpb.Source {
+func (x *DepartedParticipant) GetSilenced() []signalpb.Source {
 	if x != nil {
 		return x.Silenced
 	}
 	return nil
 }
 
-func (x *Former) GetParticipant() uint32 {
+func (x *DepartedParticipant) GetParticipant() uint32 {
 	if x != nil {
 		return x.Participant
 	}
 	return 0
 }
 
-func (x *Former) GetContinues() uint32 {
+func (x *DepartedParticipant) GetContinues() uint32 {
 	if x != nil {
 		return x.Continues
 	}
 	return 0
 }
 
-func (x *Former) GetInterrupted() uint64 {
+func (x *DepartedParticipant) GetInterrupted() uint64 {
 	if x != nil {
 		return x.Interrupted
 	}
 	return 0
 }
 
-func (x *Former) GetLife() uint64 {
+func (x *DepartedParticipant) GetMeetingId() uint64 {
 	if x != nil {
-		return x.Life
+		return x.MeetingId
 	}
 	return 0
 }
 
-func (x *Former) GetContinuesLife() uint64 {
+func (x *DepartedParticipant) GetContinuesMeetingId() uint64 {
 	if x != nil {
-		return x.ContinuesLife
+		return x.ContinuesMeetingId
 	}
 	return 0
 }
 
-func (x *Former) GetDatesJoins() bool {
+func (x *DepartedParticipant) GetDatesJoins() bool {
 	if x != nil {
 		return x.DatesJoins
 	}
 	return false
 }
 
-func (x *Former) GetMayContinue() bool {
+func (x *DepartedParticipant) GetMayContinue() bool {
 	if x != nil {
 		return x.MayContinue
 	}
 	return false
 }
 
-func (x *Former) GetUnanswered() bool {
+func (x *DepartedParticipant) GetUnanswered() bool {
 	if x != nil {
 		return x.Unanswered
 	}
 	return false
 }
 
-func (x *Former) GetOutsider() bool {
+func (x *DepartedParticipant) GetOutsider() bool {
 	if x != nil {
 		return x.Outsider
 	}
 	return false
 }
 
-func (x *Former) GetGrants() *signalpb.Grants {
+func (x *DepartedParticipant) GetGrants() *signalpb.Grants {
 	if x != nil {
 		return x.Grants
 	}
 	return nil
 }
 
-func (x *Former) GetPass() uint64 {
+func (x *DepartedParticipant) GetTransferToken() uint64 {
 	if x != nil {
-		return x.Pass
+		return x.TransferToken
 	}
 	return 0
 }
 
-func (x *Former) GetRejoinedAs() *signalpb.Participant {
+func (x *DepartedParticipant) GetRejoinedAs() *signalpb.Participant {
 	if x != nil {
 		return x.RejoinedAs
 	}
 	return nil
 }
 
-func (x *Former) GetRulings() map[string]*Ruling {
+func (x *DepartedParticipant) GetAttributeOverrides() map[string]*AttributeOverride {
 	if x != nil {
-		return x.Rulings
+		return x.AttributeOverrides
 	}
 	return nil
 }
@@ -4884,8 +4884,8 @@ type Command struct {
 	// Without the message, metadata or attributes, which a repeat brings again.
 	Outcome *signalpb.Event `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	Digest  uint64          `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
-	// For a command that may have asked for a meeting: the life of the one in which it took effect.
-	Life uint64 `protobuf:"varint,110,opt,name=life,proto3" json:"life,omitempty"`
+	// For a command that may have asked for a meeting: the id of the one in which it took effect.
+	MeetingId uint64 `protobuf:"varint,110,opt,name=meeting_id,json=life,proto3" json:"meeting_id,omitempty"`
 	// When its key lapses, in microseconds since 1970, or 0 while its meeting runs. From version 3.
 	UntilUs       int64 `protobuf:"varint,70,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4943,9 +4943,9 @@ func (x *Command) GetDigest() uint64 {
 	return 0
 }
 
-func (x *Command) GetLife() uint64 {
+func (x *Command) GetMeetingId() uint64 {
 	if x != nil {
-		return x.Life
+		return x.MeetingId
 	}
 	return 0
 }
@@ -4960,7 +4960,7 @@ func (x *Command) GetUntilUs() int64 {
 // Member is all that the room holds for one participant.
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// As in Former.
+	// As in DepartedParticipant.
 	RejoinedAs  *signalpb.Participant `protobuf:"bytes,700,opt,name=rejoined_as,json=rejoinedAs,proto3" json:"rejoined_as,omitempty"`
 	Participant *signalpb.Participant `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
 	Credentials *Credentials          `protobuf:"bytes,2,opt,name=credentials,proto3" json:"credentials,omitempty"`
@@ -4973,7 +4973,7 @@ type Member struct {
 	// The rest is set from the Keys entry on.
 	SealedKeys []byte    `protobuf:"bytes,6,opt,name=sealed_keys,json=sealedKeys,proto3" json:"sealed_keys,omitempty"`
 	Progress   *Progress `protobuf:"bytes,7,opt,name=progress,proto3" json:"progress,omitempty"`
-	// How many claims there have been since, or may have been in a lost history. It picks the range of SSRCs.
+	// How many claims there have been since, or may have been in a lost lineage. It picks the range of SSRCs.
 	Claims uint32 `protobuf:"varint,8,opt,name=claims,proto3" json:"claims,omitempty"`
 	// The position of the join. The participant's feed has nothing from before it.
 	JoinedAt uint64 `protobuf:"varint,9,opt,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty"`
@@ -4992,7 +4992,7 @@ type Member struct {
 	ReadChanges []uint64 `protobuf:"varint,50,rep,packed,name=read_changes,json=readChanges,proto3" json:"read_changes,omitempty"`
 	// The sources that somebody else has muted or stopped, and that it has not opened since. From version 3.
 	Silenced []signalpb.Source `protobuf:"varint,51,rep,packed,name=silenced,proto3,enum=lantern.signal.Source" json:"silenced,omitempty"`
-	// Those of an earlier stay, which it may not know of.
+	// Those of an earlier session, which it may not know of.
 	SilencedBefore []signalpb.Source `protobuf:"varint,52,rep,packed,name=silenced_before,json=silencedBefore,proto3,enum=lantern.signal.Source" json:"silenced_before,omitempty"`
 	// With those: when it first published a track, in microseconds since 1970, or 0.
 	RepublishedUs int64 `protobuf:"varint,53,opt,name=republished_us,json=republishedUs,proto3" json:"republished_us,omitempty"`
@@ -5006,15 +5006,15 @@ type Member struct {
 	MovingTo *string `protobuf:"bytes,180,opt,name=moving_to,json=movingTo,proto3,oneof" json:"moving_to,omitempty"`
 	// It is hidden, and has sent a message to the whole room.
 	HasWritten bool `protobuf:"varint,181,opt,name=has_written,json=hasWritten,proto3" json:"has_written,omitempty"`
-	// The rest is for the stay's Summary, from version 5. The tally is the sum of all that were logged.
+	// The rest is for the session's Summary, from version 5. The tally is the sum of all that were logged.
 	Tally *Tally `protobuf:"bytes,411,opt,name=tally,proto3" json:"tally,omitempty"`
 	// In microseconds since 1970.
-	JoinedUs      int64              `protobuf:"varint,412,opt,name=joined_us,json=joinedUs,proto3" json:"joined_us,omitempty"`
-	Drains        uint32             `protobuf:"varint,413,opt,name=drains,proto3" json:"drains,omitempty"`
-	Crashes       uint32             `protobuf:"varint,414,opt,name=crashes,proto3" json:"crashes,omitempty"`
-	Rulings       map[string]*Ruling `protobuf:"bytes,70,rep,name=rulings,proto3" json:"rulings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	JoinedUs           int64                         `protobuf:"varint,412,opt,name=joined_us,json=joinedUs,proto3" json:"joined_us,omitempty"`
+	Drains             uint32                        `protobuf:"varint,413,opt,name=drains,proto3" json:"drains,omitempty"`
+	Crashes            uint32                        `protobuf:"varint,414,opt,name=crashes,proto3" json:"crashes,omitempty"`
+	AttributeOverrides map[string]*AttributeOverride `protobuf:"bytes,70,rep,name=attribute_overrides,json=rulings,proto3" json:"attribute_overrides,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -5250,9 +5250,9 @@ func (x *Member) GetCrashes() uint32 {
 	return 0
 }
 
-func (x *Member) GetRulings() map[string]*Ruling {
+func (x *Member) GetAttributeOverrides() map[string]*AttributeOverride {
 	if x != nil {
-		return x.Rulings
+		return x.AttributeOverrides
 	}
 	return nil
 }
@@ -5261,7 +5261,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13adminpb/agent.proto\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\x89\x10\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13adminpb/agent.proto\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xb4\x10\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -5284,8 +5284,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\fkeeps_losses\x18< \x01(\bH\x00R\vkeepsLosses\x12'\n" +
 	"\x0erefused_secret\x18P \x01(\x06H\x00R\rrefusedSecret\x12\x1d\n" +
 	"\tfeed_lost\x18Q \x01(\rH\x00R\bfeedLost\x12%\n" +
-	"\rplaces_lapsed\x18R \x01(\bH\x00R\fplacesLapsed\x124\n" +
-	"\trecovered\x18\x8c\x01 \x01(\v2\x13.lantern.log.FormerH\x00R\trecovered\x127\n" +
+	"\rplaces_lapsed\x18R \x01(\bH\x00R\fplacesLapsed\x12A\n" +
+	"\trecovered\x18\x8c\x01 \x01(\v2 .lantern.log.DepartedParticipantH\x00R\trecovered\x127\n" +
 	"\trecording\x18\xa0\x01 \x01(\v2\x16.lantern.log.RecordingH\x00R\trecording\x12.\n" +
 	"\x06agents\x18\xa2\x01 \x01(\v2\x13.lantern.log.AgentsH\x00R\x06agents\x12.\n" +
 	"\x06moving\x18\xb4\x01 \x01(\v2\x13.lantern.log.MovingH\x00R\x06moving\x121\n" +
@@ -5295,8 +5295,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\brestored\x18\xbc\x05 \x01(\v2\x15.lantern.log.RemovalsH\x00R\brestored\x125\n" +
 	"\ainvited\x18\xbd\x05 \x01(\v2\x18.lantern.log.InvitationsH\x00R\ainvited\x12(\n" +
 	"\x0eexpects_movers\x18\xea\x01 \x01(\bH\x00R\rexpectsMovers\x126\n" +
-	"\tsummaries\x18\x9b\x03 \x03(\v2\x17.lantern.signal.SummaryR\tsummaries\x12.\n" +
-	"\abrought\x18\xb5\x01 \x01(\v2\x13.lantern.log.FormerR\abrought\x12=\n" +
+	"\tsummaries\x18\x9b\x03 \x03(\v2\x17.lantern.signal.SummaryR\tsummaries\x12;\n" +
+	"\abrought\x18\xb5\x01 \x01(\v2 .lantern.log.DepartedParticipantR\abrought\x12=\n" +
 	"\vrejoined_as\x18\xbe\x05 \x01(\v2\x1b.lantern.signal.ParticipantR\n" +
 	"rejoinedAs\x124\n" +
 	"\x06sender\x18\xb6\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\x06sender\x12\x1d\n" +
@@ -5304,8 +5304,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"refused_us\x18U \x01(\x03R\trefusedUs\x12\"\n" +
 	"\rclock_skew_us\x18V \x01(\x03R\vclockSkewUs\x12#\n" +
 	"\rwall_ahead_us\x18\xe7\x01 \x01(\x03R\vwallAheadUs\x12&\n" +
-	"\x0fbudget_until_us\x18S \x01(\x03R\rbudgetUntilUs\x12'\n" +
-	"\x05stays\x182 \x03(\v2\x11.lantern.log.StayR\x05stays\x12!\n" +
+	"\x0fbudget_until_us\x18S \x01(\x03R\rbudgetUntilUs\x128\n" +
+	"\x0eended_sessions\x182 \x03(\v2\x19.lantern.log.EndedSessionR\x05stays\x12!\n" +
 	"\fguest_secret\x183 \x01(\x06R\vguestSecret\x12\x18\n" +
 	"\acommand\x18\b \x01(\x06R\acommand\x12\x16\n" +
 	"\x06digest\x18\t \x01(\x06R\x06digest\x12\x17\n" +
@@ -5320,26 +5320,26 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x06Moving\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\"\n" +
 	"\fparticipants\x18\x02 \x03(\rR\fparticipants\x121\n" +
-	"\boverride\x18\x03 \x01(\v2\x15.lantern.log.OverrideR\boverride\"\xa9\x03\n" +
-	"\x04Pass\x12\x0e\n" +
-	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1b\n" +
-	"\tfrom_life\x18\x02 \x01(\x04R\bfromLife\x12=\n" +
+	"\boverride\x18\x03 \x01(\v2\x15.lantern.log.OverrideR\boverride\"\xc5\x03\n" +
+	"\rTransferToken\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\x12!\n" +
+	"\x0ffrom_meeting_id\x18\x02 \x01(\x04R\bfromLife\x12=\n" +
 	"\vparticipant\x18\x03 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12.\n" +
 	"\x06grants\x18\x04 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x12\x1f\n" +
 	"\vsigned_keys\x18\x05 \x03(\tR\n" +
 	"signedKeys\x12/\n" +
-	"\x13editable_attributes\x18\x06 \x01(\bR\x12editableAttributes\x12-\n" +
-	"\adecided\x18\a \x01(\v2\x13.lantern.log.FormerR\adecided\x12\x12\n" +
+	"\x13editable_attributes\x18\x06 \x01(\bR\x12editableAttributes\x12:\n" +
+	"\adecided\x18\a \x01(\v2 .lantern.log.DepartedParticipantR\adecided\x12\x12\n" +
 	"\x04from\x18\b \x01(\tR\x04from\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\t \x01(\x03R\texpiresUs\x12\x1a\n" +
 	"\bmoved_us\x18\xe6\x01 \x01(\x03R\amovedUs\x12\x19\n" +
 	"\ainvited\x18\xbc\x05 \x01(\bR\ainvited\x12\x1a\n" +
-	"\buntil_us\x18\xbd\x05 \x01(\x03R\auntilUs\"s\n" +
-	"\bKeptPass\x12\x1f\n" +
+	"\buntil_us\x18\xbd\x05 \x01(\x03R\auntilUs\"\x8f\x01\n" +
+	"\x11KeptTransferToken\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
-	"secretHash\x12%\n" +
-	"\x04pass\x18\x02 \x01(\v2\x11.lantern.log.PassR\x04pass\x12\x19\n" +
+	"secretHash\x128\n" +
+	"\x0etransfer_token\x18\x02 \x01(\v2\x1a.lantern.log.TransferTokenR\x04pass\x12\x19\n" +
 	"\buntil_us\x18\x03 \x01(\x03R\auntilUsJ\x04\b\x04\x10\x05\"\xae\x02\n" +
 	"\n" +
 	"Invitation\x12\x1a\n" +
@@ -5423,12 +5423,12 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"dispatches\x12$\n" +
 	"\x04jobs\x18\x02 \x03(\v2\x10.lantern.log.JobR\x04jobs\x12\x14\n" +
 	"\x05begun\x18\x03 \x01(\bR\x05begun\x12\x18\n" +
-	"\adeleted\x18\x04 \x03(\tR\adeleted\"\xa5\x01\n" +
+	"\adeleted\x18\x04 \x03(\tR\adeleted\"\xa8\x01\n" +
 	"\x03Job\x12(\n" +
 	"\x05shown\x18\x01 \x01(\v2\x12.lantern.admin.JobR\x05shown\x12\x1a\n" +
 	"\bdispatch\x18\x02 \x01(\tR\bdispatch\x12\x16\n" +
-	"\x06holder\x18\x03 \x01(\x06R\x06holder\x12!\n" +
-	"\fsubject_stay\x18\x04 \x01(\rR\vsubjectStay\x12\x1d\n" +
+	"\x06holder\x18\x03 \x01(\x06R\x06holder\x12$\n" +
+	"\x0fsubject_session\x18\x04 \x01(\rR\vsubjectStay\x12\x1d\n" +
 	"\n" +
 	"has_joined\x18\x05 \x01(\bR\thasJoined\"\xab\x01\n" +
 	"\x05Saved\x12\x1a\n" +
@@ -5449,8 +5449,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\"V\n" +
 	"\x06Saving\x12(\n" +
 	"\x05saved\x18\x01 \x01(\v2\x12.lantern.log.SavedR\x05saved\x12\"\n" +
-	"\ridle_since_us\x18\x02 \x01(\x03R\vidleSinceUs\"\xec\x01\n" +
-	"\x04Stay\x12 \n" +
+	"\ridle_since_us\x18\x02 \x01(\x03R\vidleSinceUs\"\xfa\x01\n" +
+	"\fEndedSession\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x1f\n" +
 	"\vsecret_hash\x18\x02 \x01(\fR\n" +
 	"secretHash\x12.\n" +
@@ -5458,8 +5458,9 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\tjoined_at\x18\x04 \x01(\x04R\bjoinedAt\x12\x1d\n" +
 	"\n" +
 	"reads_from\x18\x05 \x01(\x04R\treadsFrom\x12!\n" +
-	"\fread_changes\x18\x06 \x03(\x04R\vreadChanges\x12\x12\n" +
-	"\x04life\x18\a \x01(\x04R\x04life\"\xf8\x01\n" +
+	"\fread_changes\x18\x06 \x03(\x04R\vreadChanges\x12\x18\n" +
+	"\n" +
+	"meeting_id\x18\a \x01(\x04R\x04life\"\xf8\x01\n" +
 	"\bArrivals\x12\x1d\n" +
 	"\n" +
 	"horizon_us\x18\x01 \x01(\x03R\thorizonUs\x12&\n" +
@@ -5488,7 +5489,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"rtcp_block\x18\x05 \x01(\rR\trtcpBlock\x12\x14\n" +
 	"\x05guard\x18\x06 \x01(\rR\x05guard\x12\x1f\n" +
 	"\vfirst_index\x18\a \x01(\rR\n" +
-	"firstIndex\"\xc5\x04\n" +
+	"firstIndex\"\xd5\x04\n" +
 	"\vCredentials\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12.\n" +
@@ -5501,15 +5502,15 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"signedKeys\x12\x19\n" +
 	"\basked_us\x182 \x01(\x03R\aaskedUs\x12\x19\n" +
 	"\bdelay_us\x186 \x01(\x03R\adelayUs\x12\x1c\n" +
-	"\tcontinues\x183 \x01(\rR\tcontinues\x12%\n" +
-	"\x0econtinues_life\x184 \x01(\x04R\rcontinuesLife\x12\x1f\n" +
+	"\tcontinues\x183 \x01(\rR\tcontinues\x12+\n" +
+	"\x14continues_meeting_id\x184 \x01(\x04R\rcontinuesLife\x12\x1f\n" +
 	"\vdates_joins\x185 \x01(\bR\n" +
 	"datesJoins\x121\n" +
 	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideR\boverride\x120\n" +
 	"\x13editable_attributes\x18\xb4\x01 \x01(\bR\x12editableAttributes\x12\x1b\n" +
 	"\badmitted\x18\xe6\x01 \x01(\bR\badmitted\x12\x1c\n" +
-	"\twanted_us\x18\xec\x01 \x01(\x03R\bwantedUs\x12\x13\n" +
-	"\x04pass\x18\xbc\x05 \x01(\x06R\x04pass\"\xaa\x03\n" +
+	"\twanted_us\x18\xec\x01 \x01(\x03R\bwantedUs\x12\x1d\n" +
+	"\x0etransfer_token\x18\xbc\x05 \x01(\x06R\x04pass\"\xaa\x03\n" +
 	"\bOverride\x12.\n" +
 	"\x06signed\x18\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06signed\x124\n" +
 	"\x06change\x18\x02 \x01(\v2\x1c.lantern.signal.GrantsChangeR\x06change\x12\x17\n" +
@@ -5536,8 +5537,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\bgiven_us\x18\xe6\x01 \x03(\v2$.lantern.log.Superseded.GivenUsEntryR\agivenUs\x1a:\n" +
 	"\fGivenUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x95\x01\n" +
-	"\x06Ruling\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xa0\x01\n" +
+	"\x11AttributeOverride\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\tR\x05value\x12\x1b\n" +
 	"\tcutoff_us\x18\x02 \x01(\x03R\bcutoffUs\x12\x1e\n" +
 	"\n" +
@@ -5623,7 +5624,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"stopped_us\x18# \x01(\x03R\tstoppedUs\x12\x1f\n" +
 	"\vfirst_index\x18$ \x01(\x04R\n" +
 	"firstIndex\x12&\n" +
-	"\x0fclock_offset_us\x18% \x01(\x03R\rclockOffsetUs\"\xb2\x10\n" +
+	"\x0fclock_offset_us\x18% \x01(\x03R\rclockOffsetUs\"\x93\x11\n" +
 	"\x05State\x12:\n" +
 	"\vinvitations\x18\xbc\x05 \x03(\v2\x17.lantern.log.InvitationR\vinvitations\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
@@ -5637,8 +5638,9 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\bcommands\x18\t \x03(\v2\x14.lantern.log.CommandR\bcommands\x12\x1a\n" +
 	"\bnotified\x18\n" +
 	" \x01(\x04R\bnotified\x12\x1a\n" +
-	"\bdeparted\x18\v \x03(\x06R\bdeparted\x12\x12\n" +
-	"\x04life\x18\f \x01(\x04R\x04life\x12\x1f\n" +
+	"\bdeparted\x18\v \x03(\x06R\bdeparted\x12\x18\n" +
+	"\n" +
+	"meeting_id\x18\f \x01(\x04R\x04life\x12\x1f\n" +
 	"\vboundary_at\x18n \x01(\x04R\n" +
 	"boundaryAt\x12\x1f\n" +
 	"\vboundary_us\x18o \x01(\x03R\n" +
@@ -5649,26 +5651,26 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\vinterrupted\x18\x0f \x01(\bR\vinterrupted\x120\n" +
 	"\bremovals\x18\x10 \x03(\v2\x14.lantern.log.RemovalR\bremovals\x12.\n" +
 	"\x13repeatable_until_us\x18\x11 \x01(\x03R\x11repeatableUntilUs\x12#\n" +
-	"\rwebhooks_lost\x18\x12 \x01(\x04R\fwebhooksLost\x12-\n" +
-	"\aformers\x18\x13 \x03(\v2\x13.lantern.log.FormerR\aformers\x12.\n" +
+	"\rwebhooks_lost\x18\x12 \x01(\x04R\fwebhooksLost\x12D\n" +
+	"\x11recently_departed\x18\x13 \x03(\v2 .lantern.log.DepartedParticipantR\aformers\x12.\n" +
 	"\x06policy\x18\x1e \x01(\v2\x16.lantern.signal.PolicyR\x06policy\x12*\n" +
 	"\x06guests\x18\x1f \x03(\v2\x12.lantern.log.GuestR\x06guests\x12&\n" +
 	"\x0fissuer_ahead_us\x18  \x01(\x03R\rissuerAheadUs\x121\n" +
 	"\barrivals\x182 \x01(\v2\x15.lantern.log.ArrivalsR\barrivals\x12!\n" +
 	"\fkeeps_losses\x18< \x01(\bR\vkeepsLosses\x12\x18\n" +
-	"\ahistory\x18A \x01(\x04R\ahistory\x12\x1c\n" +
+	"\alineage\x18A \x01(\x04R\ahistory\x12\x1c\n" +
 	"\tunvouched\x18B \x01(\bR\tunvouched\x12*\n" +
-	"\x06breaks\x18C \x03(\v2\x12.lantern.log.BreakR\x06breaks\x12-\n" +
-	"\adecided\x18F \x03(\v2\x13.lantern.log.FormerR\adecided\x12\x1a\n" +
+	"\x06breaks\x18C \x03(\v2\x12.lantern.log.BreakR\x06breaks\x12:\n" +
+	"\adecided\x18F \x03(\v2 .lantern.log.DepartedParticipantR\adecided\x12\x1a\n" +
 	"\battended\x18G \x03(\x06R\battended\x12&\n" +
 	"\x0fbudget_until_us\x18P \x01(\x03R\rbudgetUntilUs\x123\n" +
 	"\treturning\x18Q \x03(\v2\x15.lantern.signal.GuestR\treturning\x12<\n" +
 	"\fpredecessors\x18Z \x03(\v2\x18.lantern.log.PredecessorR\fpredecessors\x12\"\n" +
-	"\rclock_skew_us\x18] \x01(\x03R\vclockSkewUs\x12/\n" +
-	"\bsleepers\x18` \x03(\v2\x13.lantern.log.FormerR\bsleepers\x12-\n" +
+	"\rclock_skew_us\x18] \x01(\x03R\vclockSkewUs\x12D\n" +
+	"\x10earlier_departed\x18` \x03(\v2 .lantern.log.DepartedParticipantR\bsleepers\x12-\n" +
 	"\atenures\x18b \x03(\v2\x13.lantern.log.TenureR\atenures\x12\x11\n" +
-	"\x03era\x18\x8c\x01 \x01(\rR\x03era\x122\n" +
-	"\tcontinued\x18\x8d\x01 \x03(\v2\x13.lantern.log.FormerR\tcontinued\x12(\n" +
+	"\x03era\x18\x8c\x01 \x01(\rR\x03era\x12?\n" +
+	"\tcontinued\x18\x8d\x01 \x03(\v2 .lantern.log.DepartedParticipantR\tcontinued\x12(\n" +
 	"\x05saved\x18x \x01(\v2\x12.lantern.log.SavedR\x05saved\x12\x1d\n" +
 	"\n" +
 	"visited_us\x18y \x01(\x03R\tvisitedUs\x12\x18\n" +
@@ -5677,10 +5679,9 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"recordings\x18\xa0\x01 \x03(\v2\x16.lantern.log.RecordingR\n" +
 	"recordings\x12,\n" +
-	"\x06agents\x18\xa2\x01 \x01(\v2\x13.lantern.log.AgentsR\x06agents\x12.\n" +
-	"\x06passes\x18\xb4\x01 \x03(\v2\x15.lantern.log.KeptPassR\x06passes\x121\n" +
-	"\n" +
-	"stay_exits\x18\xe6\x01 \x03(\v2\x11.lantern.log.ExitR\tstayExits\x123\n" +
+	"\x06agents\x18\xa2\x01 \x01(\v2\x13.lantern.log.AgentsR\x06agents\x12@\n" +
+	"\x0ftransfer_tokens\x18\xb4\x01 \x03(\v2\x1e.lantern.log.KeptTransferTokenR\x06passes\x124\n" +
+	"\rsession_exits\x18\xe6\x01 \x03(\v2\x11.lantern.log.ExitR\tstayExits\x123\n" +
 	"\vguest_exits\x18\xe7\x01 \x03(\v2\x11.lantern.log.ExitR\n" +
 	"guestExits\x122\n" +
 	"\btimeline\x18\x88\x04 \x01(\v2\x15.lantern.log.TimelineR\btimeline\x12$\n" +
@@ -5697,13 +5698,13 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\toverruled\x18\x05 \x01(\bR\toverruled\"9\n" +
 	"\x05Break\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xf1\a\n" +
-	"\x06Former\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xdb\b\n" +
+	"\x13DepartedParticipant\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
 	"\tissued_us\x18\x02 \x01(\x03R\bissuedUs\x12\x1d\n" +
 	"\n" +
-	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12S\n" +
-	"\x10admin_attributes\x18\x04 \x03(\v2(.lantern.log.Former.AdminAttributesEntryR\x0fadminAttributes\x12 \n" +
+	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12`\n" +
+	"\x10admin_attributes\x18\x04 \x03(\v25.lantern.log.DepartedParticipant.AdminAttributesEntryR\x0fadminAttributes\x12 \n" +
 	"\fadmin_set_us\x18\x05 \x01(\x03R\n" +
 	"adminSetUs\x12\x1b\n" +
 	"\ttimed_out\x18\x06 \x01(\x06R\btimedOut\x121\n" +
@@ -5712,9 +5713,10 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\bsilenced\x182 \x03(\x0e2\x16.lantern.signal.SourceR\bsilenced\x12 \n" +
 	"\vparticipant\x183 \x01(\rR\vparticipant\x12\x1c\n" +
 	"\tcontinues\x184 \x01(\rR\tcontinues\x12 \n" +
-	"\vinterrupted\x185 \x01(\x06R\vinterrupted\x12\x12\n" +
-	"\x04life\x186 \x01(\x04R\x04life\x12%\n" +
-	"\x0econtinues_life\x187 \x01(\x04R\rcontinuesLife\x12\x1f\n" +
+	"\vinterrupted\x185 \x01(\x06R\vinterrupted\x12\x18\n" +
+	"\n" +
+	"meeting_id\x186 \x01(\x04R\x04life\x12+\n" +
+	"\x14continues_meeting_id\x187 \x01(\x04R\rcontinuesLife\x12\x1f\n" +
 	"\vdates_joins\x188 \x01(\bR\n" +
 	"datesJoins\x12!\n" +
 	"\fmay_continue\x189 \x01(\bR\vmayContinue\x12\x1e\n" +
@@ -5722,17 +5724,17 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"unanswered\x18: \x01(\bR\n" +
 	"unanswered\x12\x1b\n" +
 	"\boutsider\x18\xe6\x01 \x01(\bR\boutsider\x12/\n" +
-	"\x06grants\x18\xe7\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x12\x13\n" +
-	"\x04pass\x18\xbc\x05 \x01(\x06R\x04pass\x12=\n" +
+	"\x06grants\x18\xe7\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x12\x1d\n" +
+	"\x0etransfer_token\x18\xbc\x05 \x01(\x06R\x04pass\x12=\n" +
 	"\vrejoined_as\x18\xbd\x05 \x01(\v2\x1b.lantern.signal.ParticipantR\n" +
-	"rejoinedAs\x12:\n" +
-	"\arulings\x18F \x03(\v2 .lantern.log.Former.RulingsEntryR\arulings\x1aB\n" +
+	"rejoinedAs\x12^\n" +
+	"\x13attribute_overrides\x18F \x03(\v28.lantern.log.DepartedParticipant.AttributeOverridesEntryR\arulings\x1aB\n" +
 	"\x14AdminAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aO\n" +
-	"\fRulingsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.lantern.log.RulingR\x05value:\x028\x01J\x06\b\xe8\x01\x10\xe9\x01\"\xb8\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1ae\n" +
+	"\x17AttributeOverridesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x124\n" +
+	"\x05value\x18\x02 \x01(\v2\x1e.lantern.log.AttributeOverrideR\x05value:\x028\x01J\x06\b\xe8\x01\x10\xe9\x01\"\xb8\x01\n" +
 	"\aRemoval\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
 	"\tcutoff_us\x18\x02 \x01(\x03R\bcutoffUs\x12\x1d\n" +
@@ -5743,13 +5745,14 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"dated_only\x18G \x01(\bR\tdatedOnly\x12\x1b\n" +
 	"\breturned\x18\xe6\x01 \x01(\bR\breturned\"<\n" +
 	"\bRemovals\x120\n" +
-	"\bremovals\x18\x01 \x03(\v2\x14.lantern.log.RemovalR\bremovals\"\x91\x01\n" +
+	"\bremovals\x18\x01 \x03(\v2\x14.lantern.log.RemovalR\bremovals\"\x97\x01\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x15.lantern.signal.EventR\aoutcome\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x12\n" +
-	"\x04life\x18n \x01(\x04R\x04life\x12\x19\n" +
-	"\buntil_us\x18F \x01(\x03R\auntilUs\"\xbc\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x18\n" +
+	"\n" +
+	"meeting_id\x18n \x01(\x04R\x04life\x12\x19\n" +
+	"\buntil_us\x18F \x01(\x03R\auntilUs\"\xe9\n" +
 	"\n" +
 	"\x06Member\x12=\n" +
 	"\vrejoined_as\x18\xbc\x05 \x01(\v2\x1b.lantern.signal.ParticipantR\n" +
@@ -5789,11 +5792,11 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x05tally\x18\x9b\x03 \x01(\v2\x12.lantern.log.TallyR\x05tally\x12\x1c\n" +
 	"\tjoined_us\x18\x9c\x03 \x01(\x03R\bjoinedUs\x12\x17\n" +
 	"\x06drains\x18\x9d\x03 \x01(\rR\x06drains\x12\x19\n" +
-	"\acrashes\x18\x9e\x03 \x01(\rR\acrashes\x12:\n" +
-	"\arulings\x18F \x03(\v2 .lantern.log.Member.RulingsEntryR\arulings\x1aO\n" +
-	"\fRulingsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.lantern.log.RulingR\x05value:\x028\x01B\f\n" +
+	"\acrashes\x18\x9e\x03 \x01(\rR\acrashes\x12Q\n" +
+	"\x13attribute_overrides\x18F \x03(\v2+.lantern.log.Member.AttributeOverridesEntryR\arulings\x1ae\n" +
+	"\x17AttributeOverridesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x124\n" +
+	"\x05value\x18\x02 \x01(\v2\x1e.lantern.log.AttributeOverrideR\x05value:\x028\x01B\f\n" +
 	"\n" +
 	"_moving_toB,Z*github.com/lanternwork/lantern/proto/logpbb\x06proto3"
 
@@ -5815,8 +5818,8 @@ var file_logpb_entry_proto_goTypes = []any{
 	(Invitation_Fate)(0),          // 0: lantern.log.Invitation.Fate
 	(*Entry)(nil),                 // 1: lantern.log.Entry
 	(*Moving)(nil),                // 2: lantern.log.Moving
-	(*Pass)(nil),                  // 3: lantern.log.Pass
-	(*KeptPass)(nil),              // 4: lantern.log.KeptPass
+	(*TransferToken)(nil),         // 3: lantern.log.TransferToken
+	(*KeptTransferToken)(nil),     // 4: lantern.log.KeptTransferToken
 	(*Invitation)(nil),            // 5: lantern.log.Invitation
 	(*Invitations)(nil),           // 6: lantern.log.Invitations
 	(*Tallies)(nil),               // 7: lantern.log.Tallies
@@ -5830,7 +5833,7 @@ var file_logpb_entry_proto_goTypes = []any{
 	(*Timeline)(nil),              // 15: lantern.log.Timeline
 	(*Moment)(nil),                // 16: lantern.log.Moment
 	(*Saving)(nil),                // 17: lantern.log.Saving
-	(*Stay)(nil),                  // 18: lantern.log.Stay
+	(*EndedSession)(nil),          // 18: lantern.log.EndedSession
 	(*Arrivals)(nil),              // 19: lantern.log.Arrivals
 	(*Presence)(nil),              // 20: lantern.log.Presence
 	(*Absence)(nil),               // 21: lantern.log.Absence
@@ -5838,7 +5841,7 @@ var file_logpb_entry_proto_goTypes = []any{
 	(*Credentials)(nil),           // 23: lantern.log.Credentials
 	(*Override)(nil),              // 24: lantern.log.Override
 	(*Superseded)(nil),            // 25: lantern.log.Superseded
-	(*Ruling)(nil),                // 26: lantern.log.Ruling
+	(*AttributeOverride)(nil),     // 26: lantern.log.AttributeOverride
 	(*Guest)(nil),                 // 27: lantern.log.Guest
 	(*Exit)(nil),                  // 28: lantern.log.Exit
 	(*Keys)(nil),                  // 29: lantern.log.Keys
@@ -5852,16 +5855,16 @@ var file_logpb_entry_proto_goTypes = []any{
 	(*Tenure)(nil),                // 37: lantern.log.Tenure
 	(*Predecessor)(nil),           // 38: lantern.log.Predecessor
 	(*Break)(nil),                 // 39: lantern.log.Break
-	(*Former)(nil),                // 40: lantern.log.Former
+	(*DepartedParticipant)(nil),   // 40: lantern.log.DepartedParticipant
 	(*Removal)(nil),               // 41: lantern.log.Removal
 	(*Removals)(nil),              // 42: lantern.log.Removals
 	(*Command)(nil),               // 43: lantern.log.Command
 	(*Member)(nil),                // 44: lantern.log.Member
 	nil,                           // 45: lantern.log.Override.SetUsEntry
 	nil,                           // 46: lantern.log.Superseded.GivenUsEntry
-	nil,                           // 47: lantern.log.Former.AdminAttributesEntry
-	nil,                           // 48: lantern.log.Former.RulingsEntry
-	nil,                           // 49: lantern.log.Member.RulingsEntry
+	nil,                           // 47: lantern.log.DepartedParticipant.AdminAttributesEntry
+	nil,                           // 48: lantern.log.DepartedParticipant.AttributeOverridesEntry
+	nil,                           // 49: lantern.log.Member.AttributeOverridesEntry
 	(*signalpb.Event)(nil),        // 50: lantern.signal.Event
 	(*signalpb.Transport)(nil),    // 51: lantern.signal.Transport
 	(*signalpb.Summary)(nil),      // 52: lantern.signal.Summary
@@ -5892,7 +5895,7 @@ var file_logpb_entry_proto_depIdxs = []int32{
 	20,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
 	24,  // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
 	27,  // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
-	40,  // 9: lantern.log.Entry.recovered:type_name -> lantern.log.Former
+	40,  // 9: lantern.log.Entry.recovered:type_name -> lantern.log.DepartedParticipant
 	11,  // 10: lantern.log.Entry.recording:type_name -> lantern.log.Recording
 	12,  // 11: lantern.log.Entry.agents:type_name -> lantern.log.Agents
 	2,   // 12: lantern.log.Entry.moving:type_name -> lantern.log.Moving
@@ -5900,17 +5903,17 @@ var file_logpb_entry_proto_depIdxs = []int32{
 	42,  // 14: lantern.log.Entry.restored:type_name -> lantern.log.Removals
 	6,   // 15: lantern.log.Entry.invited:type_name -> lantern.log.Invitations
 	52,  // 16: lantern.log.Entry.summaries:type_name -> lantern.signal.Summary
-	40,  // 17: lantern.log.Entry.brought:type_name -> lantern.log.Former
+	40,  // 17: lantern.log.Entry.brought:type_name -> lantern.log.DepartedParticipant
 	53,  // 18: lantern.log.Entry.rejoined_as:type_name -> lantern.signal.Participant
 	53,  // 19: lantern.log.Entry.sender:type_name -> lantern.signal.Participant
-	18,  // 20: lantern.log.Entry.stays:type_name -> lantern.log.Stay
+	18,  // 20: lantern.log.Entry.ended_sessions:type_name -> lantern.log.EndedSession
 	17,  // 21: lantern.log.Entry.saving:type_name -> lantern.log.Saving
 	10,  // 22: lantern.log.Entry.scene:type_name -> lantern.log.Scene
 	24,  // 23: lantern.log.Moving.override:type_name -> lantern.log.Override
-	53,  // 24: lantern.log.Pass.participant:type_name -> lantern.signal.Participant
-	54,  // 25: lantern.log.Pass.grants:type_name -> lantern.signal.Grants
-	40,  // 26: lantern.log.Pass.decided:type_name -> lantern.log.Former
-	3,   // 27: lantern.log.KeptPass.pass:type_name -> lantern.log.Pass
+	53,  // 24: lantern.log.TransferToken.participant:type_name -> lantern.signal.Participant
+	54,  // 25: lantern.log.TransferToken.grants:type_name -> lantern.signal.Grants
+	40,  // 26: lantern.log.TransferToken.decided:type_name -> lantern.log.DepartedParticipant
+	3,   // 27: lantern.log.KeptTransferToken.transfer_token:type_name -> lantern.log.TransferToken
 	0,   // 28: lantern.log.Invitation.fate:type_name -> lantern.log.Invitation.Fate
 	5,   // 29: lantern.log.Invitations.invitations:type_name -> lantern.log.Invitation
 	8,   // 30: lantern.log.Tallies.tallies:type_name -> lantern.log.Tally
@@ -5928,7 +5931,7 @@ var file_logpb_entry_proto_depIdxs = []int32{
 	16,  // 42: lantern.log.Timeline.ended:type_name -> lantern.log.Moment
 	16,  // 43: lantern.log.Timeline.configured:type_name -> lantern.log.Moment
 	14,  // 44: lantern.log.Saving.saved:type_name -> lantern.log.Saved
-	54,  // 45: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
+	54,  // 45: lantern.log.EndedSession.grants:type_name -> lantern.signal.Grants
 	21,  // 46: lantern.log.Presence.absences:type_name -> lantern.log.Absence
 	54,  // 47: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
 	51,  // 48: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
@@ -5957,31 +5960,31 @@ var file_logpb_entry_proto_depIdxs = []int32{
 	43,  // 71: lantern.log.State.commands:type_name -> lantern.log.Command
 	64,  // 72: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
 	41,  // 73: lantern.log.State.removals:type_name -> lantern.log.Removal
-	40,  // 74: lantern.log.State.formers:type_name -> lantern.log.Former
+	40,  // 74: lantern.log.State.recently_departed:type_name -> lantern.log.DepartedParticipant
 	60,  // 75: lantern.log.State.policy:type_name -> lantern.signal.Policy
 	27,  // 76: lantern.log.State.guests:type_name -> lantern.log.Guest
 	19,  // 77: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
 	39,  // 78: lantern.log.State.breaks:type_name -> lantern.log.Break
-	40,  // 79: lantern.log.State.decided:type_name -> lantern.log.Former
+	40,  // 79: lantern.log.State.decided:type_name -> lantern.log.DepartedParticipant
 	62,  // 80: lantern.log.State.returning:type_name -> lantern.signal.Guest
 	38,  // 81: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
-	40,  // 82: lantern.log.State.sleepers:type_name -> lantern.log.Former
+	40,  // 82: lantern.log.State.earlier_departed:type_name -> lantern.log.DepartedParticipant
 	37,  // 83: lantern.log.State.tenures:type_name -> lantern.log.Tenure
-	40,  // 84: lantern.log.State.continued:type_name -> lantern.log.Former
+	40,  // 84: lantern.log.State.continued:type_name -> lantern.log.DepartedParticipant
 	14,  // 85: lantern.log.State.saved:type_name -> lantern.log.Saved
 	11,  // 86: lantern.log.State.recordings:type_name -> lantern.log.Recording
 	12,  // 87: lantern.log.State.agents:type_name -> lantern.log.Agents
-	4,   // 88: lantern.log.State.passes:type_name -> lantern.log.KeptPass
-	28,  // 89: lantern.log.State.stay_exits:type_name -> lantern.log.Exit
+	4,   // 88: lantern.log.State.transfer_tokens:type_name -> lantern.log.KeptTransferToken
+	28,  // 89: lantern.log.State.session_exits:type_name -> lantern.log.Exit
 	28,  // 90: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
 	15,  // 91: lantern.log.State.timeline:type_name -> lantern.log.Timeline
 	65,  // 92: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
-	47,  // 93: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
-	24,  // 94: lantern.log.Former.override:type_name -> lantern.log.Override
-	66,  // 95: lantern.log.Former.silenced:type_name -> lantern.signal.Source
-	54,  // 96: lantern.log.Former.grants:type_name -> lantern.signal.Grants
-	53,  // 97: lantern.log.Former.rejoined_as:type_name -> lantern.signal.Participant
-	48,  // 98: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
+	47,  // 93: lantern.log.DepartedParticipant.admin_attributes:type_name -> lantern.log.DepartedParticipant.AdminAttributesEntry
+	24,  // 94: lantern.log.DepartedParticipant.override:type_name -> lantern.log.Override
+	66,  // 95: lantern.log.DepartedParticipant.silenced:type_name -> lantern.signal.Source
+	54,  // 96: lantern.log.DepartedParticipant.grants:type_name -> lantern.signal.Grants
+	53,  // 97: lantern.log.DepartedParticipant.rejoined_as:type_name -> lantern.signal.Participant
+	48,  // 98: lantern.log.DepartedParticipant.attribute_overrides:type_name -> lantern.log.DepartedParticipant.AttributeOverridesEntry
 	41,  // 99: lantern.log.Removals.removals:type_name -> lantern.log.Removal
 	50,  // 100: lantern.log.Command.outcome:type_name -> lantern.signal.Event
 	53,  // 101: lantern.log.Member.rejoined_as:type_name -> lantern.signal.Participant
@@ -5994,9 +5997,9 @@ var file_logpb_entry_proto_depIdxs = []int32{
 	66,  // 108: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
 	68,  // 109: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
 	8,   // 110: lantern.log.Member.tally:type_name -> lantern.log.Tally
-	49,  // 111: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
-	26,  // 112: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
-	26,  // 113: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
+	49,  // 111: lantern.log.Member.attribute_overrides:type_name -> lantern.log.Member.AttributeOverridesEntry
+	26,  // 112: lantern.log.DepartedParticipant.AttributeOverridesEntry.value:type_name -> lantern.log.AttributeOverride
+	26,  // 113: lantern.log.Member.AttributeOverridesEntry.value:type_name -> lantern.log.AttributeOverride
 	114, // [114:114] is the sub-list for method output_type
 	114, // [114:114] is the sub-list for method input_type
 	114, // [114:114] is the sub-list for extension type_name

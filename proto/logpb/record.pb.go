@@ -141,7 +141,7 @@ func (x *Record) GetClaim() *Claim {
 type Claim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The upper half is a generation, which is never below the era. A claim adds one to its room's
-	// epoch, except that it leaps in a new history or era.
+	// epoch, except that it leaps in a new lineage or era.
 	Epoch uint64      `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Cause Claim_Cause `protobuf:"varint,2,opt,name=cause,proto3,enum=lantern.log.Claim_Cause" json:"cause,omitempty"`
 	Owner *Worker     `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
@@ -161,8 +161,8 @@ type Claim struct {
 	NoMeeting bool `protobuf:"varint,110,opt,name=no_meeting,json=noMeeting,proto3" json:"no_meeting,omitempty"`
 	// With no_meeting: somebody has asked for a meeting, and the fleet has space for it.
 	Admitted bool `protobuf:"varint,111,opt,name=admitted,proto3" json:"admitted,omitempty"`
-	// The store's history in which the claim was made, or 0 if an older build made it.
-	History uint64 `protobuf:"varint,60,opt,name=history,proto3" json:"history,omitempty"`
+	// The store's lineage in which the claim was made, or 0 if an older build made it.
+	Lineage uint64 `protobuf:"varint,60,opt,name=lineage,json=history,proto3" json:"lineage,omitempty"`
 	// The shard's era. Earlier builds set it only in a log's first claim.
 	Era uint32 `protobuf:"varint,61,opt,name=era,proto3" json:"era,omitempty"`
 	// Set on the claim that takes a room into a new era.
@@ -278,9 +278,9 @@ func (x *Claim) GetAdmitted() bool {
 	return false
 }
 
-func (x *Claim) GetHistory() uint64 {
+func (x *Claim) GetLineage() uint64 {
 	if x != nil {
-		return x.History
+		return x.Lineage
 	}
 	return 0
 }
@@ -766,7 +766,7 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\n" +
 	"no_meeting\x18n \x01(\bR\tnoMeeting\x12\x1a\n" +
 	"\badmitted\x18o \x01(\bR\badmitted\x12\x18\n" +
-	"\ahistory\x18< \x01(\x04R\ahistory\x12\x10\n" +
+	"\alineage\x18< \x01(\x04R\ahistory\x12\x10\n" +
 	"\x03era\x18= \x01(\rR\x03era\x12!\n" +
 	"\fprevious_era\x18C \x01(\rR\vpreviousEra\"j\n" +
 	"\x05Cause\x12\x15\n" +

@@ -501,7 +501,7 @@ type Roster struct {
 	Participants []*Participant         `protobuf:"bytes,3,rep,name=participants,proto3" json:"participants,omitempty"`
 	Tracks       []*Track               `protobuf:"bytes,4,rep,name=tracks,proto3" json:"tracks,omitempty"`
 	// Tells this meeting from every other of the same name: the epoch in which it
-	// began. Ids mean something only within one life. 0 if an older worker began it.
+	// began. Ids mean something only within one meeting. 0 if an older worker began it.
 	Life   uint64  `protobuf:"varint,5,opt,name=life,proto3" json:"life,omitempty"`
 	Policy *Policy `protobuf:"bytes,6,opt,name=policy,proto3" json:"policy,omitempty"`
 	// Those that have been started and not stopped, oldest first.
@@ -2030,7 +2030,7 @@ type Transport struct {
 	// The client cannot see the worker's feedback, and is sent Route.unheard_ms when its media breaks off.
 	WarnIfUnheard bool `protobuf:"varint,412,opt,name=warn_if_unheard,json=warnIfUnheard,proto3" json:"warn_if_unheard,omitempty"`
 	// The client can be told nothing after its first Route. Its SSRCs never change,
-	// and where it would need a new transport, its stay ends.
+	// and where it would need a new transport, its session ends.
 	Unsignalled bool `protobuf:"varint,30,opt,name=unsignalled,proto3" json:"unsignalled,omitempty"`
 	// The client waits for the worker to begin the DTLS handshake.
 	DtlsPassive bool `protobuf:"varint,31,opt,name=dtls_passive,json=dtlsPassive,proto3" json:"dtls_passive,omitempty"`
@@ -2042,11 +2042,11 @@ type Transport struct {
 	// The client comes through Route.relay_addresses, if the cluster has any.
 	Relayed bool `protobuf:"varint,40,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	// The client's DTLS ends in the gateway that joins for it, and so outlasts workers. The owner passes DTLS
-	// both ways, takes the SRTP keys from that gateway, and ends the stay without it. It needs room version 5.
+	// both ways, takes the SRTP keys from that gateway, and ends the session without it. It needs room version 5.
 	GatewayDtls bool `protobuf:"varint,170,opt,name=gateway_dtls,json=gatewayDtls,proto3" json:"gateway_dtls,omitempty"`
-	// With gateway_dtls: this hidden stay is another participant's second connection. It receives only while she may, and ends with hers.
+	// With gateway_dtls: this hidden session is another participant's second connection. It receives only while she may, and ends with hers.
 	ReceivesFor uint32 `protobuf:"varint,171,opt,name=receives_for,json=receivesFor,proto3" json:"receives_for,omitempty"`
-	// With gateway_dtls: the stay is a bot's, and this is the holder of its job. It needs room version 6.
+	// With gateway_dtls: the session is a bot's, and this is the holder of its job. It needs room version 6.
 	Job uint64 `protobuf:"fixed64,172,opt,name=job,proto3" json:"job,omitempty"`
 	// The client joins with ServerMessage.pass when it is moved. Nobody else is moved.
 	FollowsMoves  bool `protobuf:"varint,180,opt,name=follows_moves,json=followsMoves,proto3" json:"follows_moves,omitempty"`
@@ -3595,7 +3595,7 @@ func (x *GrowSlots) GetAudioSlots() uint32 {
 }
 
 // AddedSlots lists all the slots that a participant has beyond those of its transport, in
-// the order of their numbers. They last for the stay, through any reconnect.
+// the order of their numbers. They last for the session, through any reconnect.
 type AddedSlots struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kinds         []SlotKind             `protobuf:"varint,1,rep,packed,name=kinds,proto3,enum=lantern.signal.SlotKind" json:"kinds,omitempty"`
@@ -4172,7 +4172,7 @@ type Error struct {
 	Code         Error_Code             `protobuf:"varint,1,opt,name=code,proto3,enum=lantern.signal.Error_Code" json:"code,omitempty"`
 	Message      string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	RetryAfterMs uint32                 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	// With CODE_GONE: the store has no record of the stay, and may have lost it with its disks.
+	// With CODE_GONE: the store has no record of the session, and may have lost it with its disks.
 	Lost bool `protobuf:"varint,12,opt,name=lost,proto3" json:"lost,omitempty"`
 	// With CODE_GONE: the meeting is over.
 	Ended bool `protobuf:"varint,13,opt,name=ended,proto3" json:"ended,omitempty"`

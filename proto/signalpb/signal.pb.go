@@ -331,7 +331,7 @@ type ClientMessage_Goodbye struct {
 
 type ClientMessage_Withdrawal struct {
 	// A Join that went unanswered, and that the client has given up. It lets nobody in, and
-	// only finds the stay that an earlier copy may have begun. A Goodbye follows it.
+	// only finds the session that an earlier copy may have begun. A Goodbye follows it.
 	Withdrawal *Join `protobuf:"bytes,10,opt,name=withdrawal,proto3,oneof"`
 }
 
@@ -1119,7 +1119,7 @@ type Attached struct {
 	Seamless bool `protobuf:"varint,8,opt,name=seamless,proto3" json:"seamless,omitempty"`
 	// Only in answer to a Join.
 	Grants *Grants `protobuf:"bytes,9,opt,name=grants,proto3" json:"grants,omitempty"`
-	// The meeting, as in a roster, or 0 if that is not known. A stay in another one is over.
+	// The meeting, as in a roster, or 0 if that is not known. A session in another one is over.
 	Life uint64 `protobuf:"varint,10,opt,name=life,proto3" json:"life,omitempty"`
 	// Only in answer to a repeated Join: the participant's messages from between its
 	// join and the roster's position, oldest first. They come ahead of the feed.
@@ -1604,7 +1604,7 @@ func (x *Confirm) GetStandby() uint64 {
 	return 0
 }
 
-// Recalled is what a room has of a stay at its roster's position.
+// Recalled is what a room has of a session at its roster's position.
 type Recalled struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Roster        *Roster                `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`

@@ -24,7 +24,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Summary covers one stay, under all the workers that served it. What is not known is unset.
+// Summary covers one session, under all the workers that served it. What is not known is unset.
 type Summary struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Participant uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
@@ -569,7 +569,7 @@ func (x *Freeze) GetSender() string {
 // FreezeReport is a client's word that a camera stood still.
 type FreezeReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Counts a stay's reports from 1. A client repeats its recent ones after each Attached, and each counts once.
+	// Counts a session's reports from 1. A client repeats its recent ones after each Attached, and each counts once.
 	Number   uint32 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	Track    uint32 `protobuf:"varint,2,opt,name=track,proto3" json:"track,omitempty"`
 	LengthMs uint32 `protobuf:"varint,3,opt,name=length_ms,json=lengthMs,proto3" json:"length_ms,omitempty"`

@@ -167,7 +167,7 @@ func TestAgentsComeToEveryRoomOfTheirKeyOrByAToken(t *testing.T) {
 
 	ada := s.start(node, s.url(), strings.Trim(a.gets(`token "acme-2", "ada", "notes"`), `"`), "ada")
 	ada.sees(time.Time{}, 1, "joined")
-	hers := named.next("a token", from, patience)
+	hers := named.next("a token", from, timeout)
 	if took := hers.at.Sub(ada.all("joined")[0].at); took > dispatchBound || idle.room != "acme-1" || hers.room+hers.metadata+hers.subject != "acme-2adaada" {
 		t.Errorf("the bots are %+v, and %+v after %v", idle, hers, took)
 	}

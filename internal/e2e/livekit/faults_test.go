@@ -285,7 +285,7 @@ func TestAStoreOutageHoldsMessagesBackAndLosesNone(t *testing.T) {
 	ada, store := s.invite(golang, "ada"), s.cluster.Processes(cluster.Store)[0]
 	s.check(store.Pause())
 	from := time.Now()
-	// That outlasts the gateway's patience with a silent data channel.
+	// That outlasts the gateway's timeout with a silent data channel.
 	const seconds = 12
 	for n := range seconds {
 		ada.do("send", n)

@@ -26,8 +26,8 @@ import (
 	"github.com/lanternwork/lantern/token"
 )
 
-// patience only tells "slow" from "never".
-const patience = time.Minute
+// timeout only tells "slow" from "never".
+const timeout = time.Minute
 
 const roomName = "studio"
 
@@ -58,7 +58,7 @@ func (t trial) check(err error) {
 }
 
 func (t trial) deadline() context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
 	return ctx
 }
@@ -66,7 +66,7 @@ func (t trial) deadline() context.Context {
 func (t trial) await(what string, happened func() bool) {
 	t.Helper()
 	for began := time.Now(); !happened(); time.Sleep(20 * time.Millisecond) {
-		if time.Since(began) > patience {
+		if time.Since(began) > timeout {
 			t.Fatalf("waited in vain for %s", what)
 		}
 	}

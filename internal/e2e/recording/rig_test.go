@@ -31,8 +31,8 @@ import (
 )
 
 const (
-	// patience only tells "slow" from "never".
-	patience = time.Minute
+	// timeout only tells "slow" from "never".
+	timeout = time.Minute
 	// roomName would do harm in a path or a shell.
 	roomName = "-rf /Übung $(x)"
 )
@@ -103,14 +103,14 @@ func write(t testing.TB, name, content string) string {
 func await(t testing.TB, what string, happened func() bool) {
 	t.Helper()
 	for began := time.Now(); !happened(); time.Sleep(20 * time.Millisecond) {
-		if time.Since(began) > patience {
+		if time.Since(began) > timeout {
 			t.Fatalf("waited in vain for %s", what)
 		}
 	}
 }
 
 func (m *meeting) deadline() context.Context {
-	ctx, cancel := context.WithTimeout(m.Context(), patience)
+	ctx, cancel := context.WithTimeout(m.Context(), timeout)
 	m.Cleanup(cancel)
 	return ctx
 }

@@ -20,8 +20,8 @@ import (
 	"github.com/lanternwork/lantern/token"
 )
 
-// patience only tells "slow" from "never". The benchmark has the times.
-const patience = time.Minute
+// timeout only tells "slow" from "never". The benchmark has the times.
+const timeout = time.Minute
 
 // unrelated is how far apart crashes must be for a room not to be put in quarantine for killing its owners.
 const unrelated = 3500 * time.Millisecond
@@ -84,7 +84,7 @@ func (s *studio) check(err error) {
 }
 
 func (s *studio) deadline() context.Context {
-	ctx, cancel := context.WithTimeout(s.Context(), patience)
+	ctx, cancel := context.WithTimeout(s.Context(), timeout)
 	s.Cleanup(cancel)
 	return ctx
 }
@@ -97,7 +97,7 @@ func (s *studio) do(r *client.Request) {
 func (s *studio) await(what string, happened func() bool) {
 	s.Helper()
 	for began := time.Now(); !happened(); time.Sleep(5 * time.Millisecond) {
-		if time.Since(began) > patience {
+		if time.Since(began) > timeout {
 			s.Fatalf("waited in vain for %s", what)
 		}
 	}

@@ -14,8 +14,8 @@ const (
 	// After each answer a room rests for as long as its bytes take at answerRate
 	// a second, or for restFactor times what it took to encode, if that is more.
 	answerRate, restFactor = 64 << 20, 3
-	// answerPatience is how long a call waits for its room's turn.
-	answerPatience = 5 * time.Second
+	// answerTimeout is how long a call waits for its room's turn.
+	answerTimeout = 5 * time.Second
 	// A room's callers may have maxUnread bytes yet to read, or only sparedUnread once all rooms' have maxUnreadInAll.
 	maxUnread, sparedUnread, maxUnreadInAll = 64 << 20, 1 << 20, 256 << 20
 )
@@ -82,7 +82,7 @@ func (all *answers) encode(ctx context.Context, name string, m proto.Message) (j
 }
 
 func (r *roomAnswers) takeTurn(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, answerPatience)
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	select {
 	case r.turn <- struct{}{}:

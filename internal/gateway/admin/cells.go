@@ -8,14 +8,14 @@ import (
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
-// hintPatience bounds the search for a room's shard, since a join waits for the hint and can do without a true one.
-const hintPatience = 250 * time.Millisecond
+// hintTimeout bounds the search for a room's shard, since a join waits for the hint and can do without a true one.
+const hintTimeout = 250 * time.Millisecond
 
 // showCell answers for any name, also in an outage. The store is asked only if shards were added, so that several may have the room.
 func (c *call) showCell() (*adminpb.RoomCell, error) {
 	shard := c.Store.For(c.room)
 	if len(c.Store.Chain(c.room)) > 1 {
-		ctx, cancel := context.WithTimeout(c.Context(), hintPatience)
+		ctx, cancel := context.WithTimeout(c.Context(), hintTimeout)
 		defer cancel()
 		question := &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: &clusterpb.Locate{Room: c.room}}}
 		if _, holder, err := c.Store.Ask(ctx, question); err == nil {

@@ -41,12 +41,12 @@ func (c *call) submit(command *clusterpb.Command) (_ *signalpb.Event, err error)
 			return nil, err
 		}
 	}
-	var life uint64
+	var meetingID uint64
 	if c.query.Has("life") {
-		if life, err = strconv.ParseUint(c.query.Get("life"), 10, 64); err != nil || life == 0 || command.Create {
+		if meetingID, err = strconv.ParseUint(c.query.Get("life"), 10, 64); err != nil || meetingID == 0 || command.Create {
 			return nil, refusal(signalpb.Error_CODE_INVALID, "life must be that of a room's roster, and is not for making a room")
 		}
-		command.Life = life
+		command.MeetingId = meetingID
 	}
 	key, err := c.readTry()
 	if err != nil {
@@ -59,7 +59,7 @@ func (c *call) submit(command *clusterpb.Command) (_ *signalpb.Event, err error)
 		if err != nil {
 			return nil, err
 		}
-		command.Digest = hash(fmt.Sprintf("%q %d %x", key, life, body))
+		command.Digest = hash(fmt.Sprintf("%q %d %x", key, meetingID, body))
 	}
 	command.Room, command.Id = c.room, c.commandID()
 
@@ -67,7 +67,7 @@ func (c *call) submit(command *clusterpb.Command) (_ *signalpb.Event, err error)
 	if rejected := reply.GetOutcome().GetRejected(); rejected != nil {
 		return nil, rejection(rejected)
 	}
-	c.life = reply.GetLife()
+	c.meetingID = reply.GetMeetingId()
 	return reply.GetOutcome(), err
 }
 

@@ -16,11 +16,11 @@ const (
 	ReportPath    = "/v1/recorders/report"
 )
 
-// vacancyPatience keeps one slow shard from holding up the others' vacancies.
-const vacancyPatience = time.Second
+// vacancyTimeout keeps one slow shard from holding up the others' vacancies.
+const vacancyTimeout = time.Second
 
 func (c *call) listVacancies() (*adminpb.Vacancies, error) {
-	ctx, cancel := context.WithTimeout(c.Context(), vacancyPatience)
+	ctx, cancel := context.WithTimeout(c.Context(), vacancyTimeout)
 	defer cancel()
 	c.Request = c.WithContext(ctx)
 	replies, err := c.askAll(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Inspect{Inspect: &clusterpb.Inspect{Vacancies: true}}})

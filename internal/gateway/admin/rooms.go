@@ -85,9 +85,9 @@ func (c *call) create(m *adminpb.CreateRoom) (*adminpb.Room, error) {
 		return nil, err
 	}
 	created, err := c.rooms.describe(c.Context(), c.room)
-	if errors.Is(err, ErrNoRoom) || err == nil && c.life != 0 && c.life != created.GetRoster().GetLife() {
+	if errors.Is(err, ErrNoRoom) || err == nil && c.meetingID != 0 && c.meetingID != created.GetRoster().GetLife() {
 		// The meeting has already ended, as is likely if this call repeats an old one.
-		roster := &signalpb.Roster{Life: c.life, Position: event.GetPosition(), Metadata: m.GetMetadata(), Policy: m.GetPolicy()}
+		roster := &signalpb.Roster{Life: c.meetingID, Position: event.GetPosition(), Metadata: m.GetMetadata(), Policy: m.GetPolicy()}
 		return &adminpb.Room{Name: c.room, Position: event.GetPosition(), Roster: roster}, nil
 	} else if err == nil {
 		err = c.encodeInTurn(created)

@@ -65,8 +65,8 @@ type call struct {
 	claims      token.Claims
 	query       url.Values
 	room        string
-	// life is set by submit, to that of the meeting which a command has made or found.
-	life uint64
+	// meetingID is set by submit, to that of the meeting which a command has made or found.
+	meetingID uint64
 	// try is set by submit, if the call has an idempotency key.
 	try *Try
 	// body is set by decode, from rawBody.

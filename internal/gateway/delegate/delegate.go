@@ -36,8 +36,8 @@ type Opener func(first *signalpb.ClientMessage, recipient session.Client) (Sessi
 // RefusedError is why a join or a change was refused, or the session ended.
 type RefusedError struct {
 	Why *signalpb.Error
-	// Pass is set if the participant has been moved.
-	Pass []byte
+	// TransferToken is set if the participant has been moved.
+	TransferToken []byte
 }
 
 func (e *RefusedError) Error() string { return e.Why.GetMessage() }
@@ -92,7 +92,7 @@ func Resume(ctx context.Context, open Opener, resume *signalpb.Resume) (*Delegat
 	return d, d.attach(ctx, open, &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Resume{Resume: resume}})
 }
 
-// RestOfFeed returns the events after a position in the feed of a stay that has ended. With an error, some are missing.
+// RestOfFeed returns the events after a position in the feed of a session that has ended. With an error, some are missing.
 func RestOfFeed(ctx context.Context, open Opener, resume *signalpb.Resume) (events []*signalpb.Event, err error) {
 	var problem *signalpb.Error
 	d := &Delegate{resume: resume, inbox: newInbox()}

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// This file is for a stay whose DTLS ends in a gateway, and that moves to another.
+// This file is for a session whose DTLS ends in a gateway, and that moves to another.
 
 // Position returns how far the feed has come.
 func (d *Delegate) Position() uint64 { return d.position }

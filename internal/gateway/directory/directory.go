@@ -17,7 +17,7 @@ type Owner struct{ Epoch, Worker uint64 }
 // Shard is the directory of one shard.
 type Shard struct {
 	era      uint32
-	history  uint64
+	lineage  uint64
 	revision uint64
 	rooms    map[string]Owner
 	workers  map[uint64]bool
@@ -69,7 +69,7 @@ func (s *Shard) Sync() *clusterpb.ToStore {
 	if s.copying != nil {
 		s.copying, s.revision = nil, 0
 	}
-	cursor := &clusterpb.DirectoryCursor{Era: s.era, History: s.history, Revision: s.revision, Workers: slices.Sorted(maps.Keys(s.workers))}
+	cursor := &clusterpb.DirectoryCursor{Era: s.era, Lineage: s.lineage, Revision: s.revision, Workers: slices.Sorted(maps.Keys(s.workers))}
 	return &clusterpb.ToStore{Kind: &clusterpb.ToStore_Sync{Sync: &clusterpb.Sync{Directory: cursor}}}
 }
 
@@ -101,7 +101,7 @@ func (s *Shard) beginCopy(m *clusterpb.Directory) {
 	if m.GetEra() != s.era {
 		clear(s.rooms)
 	}
-	s.era, s.history, s.asking = m.GetEra(), m.GetHistory(), false
+	s.era, s.lineage, s.asking = m.GetEra(), m.GetLineage(), false
 	s.copying = &copying{revision: m.GetRevision(), current: map[string]bool{}}
 }
 

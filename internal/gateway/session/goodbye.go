@@ -46,7 +46,7 @@ func (s *Session) Orphan(now time.Time) bool {
 }
 
 // withdraw takes a join back from the owner that has it. The next attempt finds
-// the stay if the join has been logged, and otherwise has every copy of it refused.
+// the session if the join has been logged, and otherwise has every copy of it refused.
 func (s *Session) withdraw(now time.Time) {
 	if s.joining() && !s.withdrawn {
 		s.withdrawn = true

@@ -178,8 +178,8 @@ func (r *Room) tell(now time.Time, m *clusterpb.FromWorker, message *signalpb.Se
 			s.client.Replace(kind.Demand.GetTrack(), Encode(message))
 			s.flushSoon()
 		case *signalpb.ServerMessage_Closed:
-			if m.GetPass() != nil {
-				message.Pass = r.host.Pass(m.GetPass())
+			if m.GetTransferToken() != nil {
+				message.Pass = r.host.TransferToken(m.GetTransferToken())
 			}
 			s.finish(message)
 		case *signalpb.ServerMessage_WaitingRoom:
@@ -236,7 +236,7 @@ func (s *Session) attached(now time.Time, epoch uint64, m *signalpb.Attached, sh
 	}
 	s.attachment++
 	store := r.host.Store()
-	s.life, s.history, s.storeID = cmp.Or(m.GetLife(), s.life, epoch), store.History, cmp.Or(store.ID, s.storeID)
+	s.meetingID, s.lineage, s.storeID = cmp.Or(m.GetLife(), s.meetingID, epoch), store.Lineage, cmp.Or(store.ID, s.storeID)
 	s.handedOff, s.dropped, s.served = false, nil, s.tried
 	// A ticket needs a key that may since have been rotated, so a connection's first is fresh.
 	if s.attachment == 1 && !s.outdated() {

@@ -28,8 +28,8 @@ type Host interface {
 	Lost(*logpb.Worker) bool
 	// Ticket seals a claim, for a client to show to its next gateway.
 	Ticket(*logpb.Claim) []byte
-	// Pass seals a pass, for a client to show to any gateway.
-	Pass(*logpb.Pass) []byte
+	// TransferToken seals a transfer token, for a client to show to any gateway.
+	TransferToken(*logpb.TransferToken) []byte
 	// Relays returns the TURN servers to offer to the client of a transport.
 	Relays(ufrag string) []*signalpb.IceServer
 	// Jitter returns a random duration below a limit.
@@ -49,7 +49,7 @@ type Store struct {
 	// EraStart is the first epoch of the shard's present era, or 0 if that is not known.
 	EraStart uint64
 	// ID and History name the store, and the history that its leader is in. They are 0 if that is not known.
-	ID, History uint64
+	ID, Lineage uint64
 	// NothingSurvived says that the era began on empty disks, and that this gateway knew no earlier one.
 	NothingSurvived bool
 	// Clock is the shard's time since 1970, or 0 if that is not known.

@@ -15,7 +15,7 @@ import (
 const maxFounderAge = joining.JoinMemory * 2 / 3
 
 // AgeOf returns how long ago a client first sent a join. A repeat that does not say could
-// be of any age, so it counts as too old to start anything, and only finds its earlier copy's stay.
+// be of any age, so it counts as too old to start anything, and only finds its earlier copy's session.
 func AgeOf(join *signalpb.Join) time.Duration {
 	if join.GetRetry() && join.AgeMs == nil {
 		return math.MaxUint32 * time.Millisecond
@@ -33,21 +33,21 @@ func (s *Session) join(now time.Time, store Store) *clusterpb.Attach {
 		s.admission.AskedSlackUs = now.Sub(s.asked).Microseconds()
 	}
 	if s.admitsNobody() {
-		return &clusterpb.Attach{Secret: s.secret, Life: s.life, Expired: s.admission, Withdrawn: s.withdrawn, Unverified: s.unproven()}
+		return &clusterpb.Attach{Secret: s.secret, MeetingId: s.meetingID, Expired: s.admission, Withdrawn: s.withdrawn, Unverified: s.unproven()}
 	}
-	return &clusterpb.Attach{Secret: s.secret, Life: s.life, Admission: s.admission}
+	return &clusterpb.Attach{Secret: s.secret, MeetingId: s.meetingID, Admission: s.admission}
 }
 
 // admitsNobody reports that the join holds only for somebody whom the meeting has already.
 func (s *Session) admitsNobody() bool { return s.expired || s.withdrawn || s.unproven() }
 
-// unproven reports a join that has shown neither a good token nor, as yet, the secret of a stay.
+// unproven reports a join that has shown neither a good token nor, as yet, the secret of a session.
 func (s *Session) unproven() bool { return s.joining() && s.unverified != nil }
 
 // wait takes an owner's word that the join is a guest's, which ties it to that meeting.
 func (s *Session) wait() {
 	if s.joining() {
-		s.life, s.waited, s.admission.CarriedOver = cmp.Or(s.life, s.epoch), true, false
+		s.meetingID, s.waited, s.admission.CarriedOver = cmp.Or(s.meetingID, s.epoch), true, false
 		s.storeID = s.room.host.Store().ID
 	}
 }
@@ -55,9 +55,9 @@ func (s *Session) wait() {
 // whyNotStart returns the answer to a join that finds no room, or nil if it may have one made.
 func (s *Session) whyNotStart(now time.Time) *signalpb.Error {
 	switch {
-	case s.life != 0, s.admission.GetPrevious().GetLife() != 0:
+	case s.meetingID != 0, s.admission.GetPrevious().GetLife() != 0:
 		return s.whyNoRoom()
-	case s.admission.GetPass().GetInvited(): // Her invitation would be in the room's log.
+	case s.admission.GetTransferToken().GetInvited(): // Her invitation would be in the room's log.
 		return joining.NotInvited()
 	case s.admitsNobody():
 		return joining.TokenExpired()

@@ -17,12 +17,12 @@ import (
 // The store answers only after a commit, so it has gone back if it lacks one of those.
 func (r *Room) fallBackTo(now time.Time, newest *logpb.Claim) {
 	lost := r.claim.GetEpoch() > newest.GetEpoch() || r.claim.GetEpoch() == newest.GetEpoch() && r.claim.GetOwner().GetId() != newest.GetOwner().GetId()
-	history := r.host.Store().History
+	lineage := r.host.Store().Lineage
 	for _, s := range r.all() {
 		switch {
 		case s.state == closing:
 		// A client takes nothing from an epoch below its last, so it waits for a claim that leaps over that, if one can come.
-		case s.served.GetEpoch() > newest.GetEpoch() && !epochs.NextMayLeap(newest, history):
+		case s.served.GetEpoch() > newest.GetEpoch() && !epochs.NextMayLeap(newest, lineage):
 			s.End(joining.SessionLost())
 		case lost:
 			s.detach()
@@ -36,7 +36,7 @@ func (r *Room) fallBackTo(now time.Time, newest *logpb.Claim) {
 
 // whyNoRoom returns the reason for which a session ends if the store has no log of its room.
 func (s *Session) whyNoRoom() *signalpb.Error {
-	if store := s.room.host.Store(); s.fromEarlierEra(store) || s.history != 0 && s.history != store.History && !s.fromOtherStore(store) {
+	if store := s.room.host.Store(); s.fromEarlierEra(store) || s.lineage != 0 && s.lineage != store.Lineage && !s.fromOtherStore(store) {
 		return joining.SessionLost()
 	}
 	return joining.MeetingEnded()
@@ -44,12 +44,12 @@ func (s *Session) whyNoRoom() *signalpb.Error {
 
 // fromEarlierEra reports that the session dates from before the store's present era.
 func (s *Session) fromEarlierEra(store Store) bool {
-	epoch := cmp.Or(s.served.GetEpoch(), s.life, s.admission.GetPrevious().GetLife())
+	epoch := cmp.Or(s.served.GetEpoch(), s.meetingID, s.admission.GetPrevious().GetLife())
 	return epoch != 0 && epoch < store.EraStart && !s.fromOtherStore(store)
 }
 
 // fromOtherStore reports that the room's name has passed to another shard since the session's meeting, which was over by then.
-// That shard's eras and histories say nothing about it.
+// That shard's eras and lineages say nothing about it.
 func (s *Session) fromOtherStore(store Store) bool {
 	return storeid.ID(s.storeID).Conflicts(storeid.ID(store.ID))
 }
@@ -57,12 +57,12 @@ func (s *Session) fromOtherStore(store Store) bool {
 // lostByItsShard reports that the room's name has passed to another shard, and that the meeting's own has begun an era since.
 // The meeting may then have run until that, whatever the other shard says.
 func (s *Session) lostByItsShard() bool {
-	host, epoch := s.room.host, cmp.Or(s.served.GetEpoch(), s.life)
+	host, epoch := s.room.host, cmp.Or(s.served.GetEpoch(), s.meetingID)
 	return s.fromOtherStore(host.Store()) && epoch != 0 && epoch < host.EraStart(s.storeID)
 }
 
 // recoverable reports that a resume may be added to a log which a new era has left without it. A client that has been
-// attached on this connection would have been told if its stay had ended. Any other may have slept through that,
+// attached on this connection would have been told if its session had ended. Any other may have slept through that,
 // and is believed only if nothing is left that could speak for anybody, since every call would end otherwise.
 func (s *Session) recoverable(store Store) bool {
 	young := store.eraBeganWithin(joining.RecoveryTime)
@@ -91,8 +91,8 @@ func (s *Session) awaitsRecovery(store Store) bool {
 // has held, so she was neither denied nor sent away, and her token needs no second check.
 func (s *Session) carryOver(store Store) {
 	claim, start := s.room.claim, store.EraStart
-	if s.joining() && s.waited && s.life != 0 && s.life < start && (claim.GetOwner() == nil || claim.GetEpoch() >= start) {
+	if s.joining() && s.waited && s.meetingID != 0 && s.meetingID < start && (claim.GetOwner() == nil || claim.GetEpoch() >= start) {
 		s.detach()
-		s.life, s.expired, s.admission.CarriedOver = 0, false, true
+		s.meetingID, s.expired, s.admission.CarriedOver = 0, false, true
 	}
 }

@@ -9,8 +9,8 @@ import (
 const (
 	// stayFor keeps clients from racing between gateways that are all cut off.
 	stayFor = 250 * time.Millisecond
-	// joinPatience outlasts a failover and the news of an outage, in which a join must still be refused.
-	joinPatience = 2 * time.Second
+	// joinTimeout outlasts a failover and the news of an outage, in which a join must still be refused.
+	joinTimeout = 2 * time.Second
 	// A client is advised again soon at first, as a balancer may have sent it back here.
 	firstAdviceGap = 100 * time.Millisecond
 	lastAdviceGap  = 5 * time.Second
@@ -65,7 +65,7 @@ func (r *Room) Notify(now time.Time, n Notice, waitings, moves Allowance) (advis
 		stay := now.Sub(s.entered)
 		unserved, spared := s.state != live || r.host.Lost(s.served.GetOwner()), n.MayBeDown && s.attachment > 0
 		evicted := n.Evict != "" && unserved && !spared && stay >= stayFor
-		stuck := n.Advise && s.joining() && s.goodbye == nil && stay >= joinPatience
+		stuck := n.Advise && s.joining() && s.goodbye == nil && stay >= joinTimeout
 		switch {
 		case evicted && moves.Take():
 			s.notices.urged = now

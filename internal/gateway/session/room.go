@@ -78,10 +78,10 @@ func (r *Room) Enter(now time.Time, client Client, hello Hello) *Session {
 		room: r, client: client, index: len(r.sessions), entered: now,
 		secret: hello.Secret, admission: hello.Admission, expectedSize: hello.ExpectedSize,
 		asked: hello.Asked, expired: hello.Expired, unverified: hello.Unverified, withdrawn: hello.Withdrawn,
-		probe: hello.Probe, cannotRejoin: hello.CannotRejoin, life: cmp.Or(hello.Life, hello.Ticket.GetEpoch()),
+		probe: hello.Probe, cannotRejoin: hello.CannotRejoin, meetingID: cmp.Or(hello.MeetingID, hello.Ticket.GetEpoch()),
 		participant: hello.Participant, position: hello.Position,
 		route: routeMemory{ssrcs: hello.SSRCs, sequence: hello.Sequence},
-		epoch: hello.Ticket.GetEpoch(), served: hello.Ticket, storeID: hello.StoreID, history: hello.History,
+		epoch: hello.Ticket.GetEpoch(), served: hello.Ticket, storeID: hello.StoreID, lineage: hello.Lineage,
 	}
 	r.sessions = append(r.sessions, s)
 	r.connect(now, s)
@@ -158,7 +158,7 @@ func (r *Room) connect(now time.Time, s *Session) {
 
 // fallback returns the claim to try if the room's new owner may not know that it is. The store may
 // have fallen, or been cut off from it, while the last one forwards on and needs its clients
-// to roll slots. So attempts alternate between the two.
+// to change SSRCs. So attempts alternate between the two.
 func (r *Room) fallback(s *Session, store Store) *logpb.Claim {
 	if last := s.served; s.tried == r.claim && last != nil && !s.fromEarlierEra(store) && last.GetEpoch() < r.claim.GetEpoch() && !r.host.Lost(last.GetOwner()) {
 		return last
@@ -290,7 +290,7 @@ func (r *Room) Deleted(now time.Time, epoch uint64) {
 		return
 	}
 	for _, s := range r.sessions {
-		s.history = 0
+		s.lineage = 0
 	}
 	r.vacate(now, epoch)
 }

@@ -37,8 +37,8 @@ const (
 // Hello is a client's first message, after the gateway has checked it.
 type Hello struct {
 	Secret []byte
-	// Life is any epoch of the meeting that the client means, or 0 if it named none.
-	Life uint64
+	// MeetingID is any epoch of the meeting that the client means, or 0 if it named none.
+	MeetingID uint64
 	// CannotRejoin says that the client is too old to show in a join which stay that continues.
 	CannotRejoin bool
 
@@ -62,8 +62,8 @@ type Hello struct {
 	Sequence    uint32
 	// Ticket is the claim of the client's last Attached, or nil if it cannot be read.
 	Ticket *logpb.Claim
-	// StoreID and History are as in Store when the ticket was made.
-	StoreID, History uint64
+	// StoreID and Lineage are as in Store when the ticket was made.
+	StoreID, Lineage uint64
 }
 
 // Session is a client's place in a room, and all that it takes to attach the client to the next owner.
@@ -92,8 +92,8 @@ type Session struct {
 	withdrawn bool
 	// waited is set once an owner has held the join as a guest's.
 	waited bool
-	// life is any epoch of the meeting that the session is for, or 0 while any will do.
-	life        uint64
+	// meetingID is any epoch of the meeting that the session is for, or 0 while any will do.
+	meetingID   uint64
 	participant uint32
 	// position is the last one that the feed has accounted for.
 	position uint64
@@ -109,8 +109,8 @@ type Session struct {
 	epoch        uint64
 	// served is the claim of the last Attached, and tried that of the last attempt to attach.
 	served, tried *logpb.Claim
-	// history is the store's as of the last Attached. It is 0 if that is not known, or the room is known to have been deleted.
-	history uint64
+	// lineage is the store's as of the last Attached. It is 0 if that is not known, or the room is known to have been deleted.
+	lineage uint64
 	// fallbackUntil is how long the session may stay with the last owner, since the next has not heard of its claim.
 	fallbackUntil time.Time
 	// handedOff is set from a change of epoch until the next Attached.

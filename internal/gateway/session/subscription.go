@@ -71,7 +71,7 @@ func (r *Room) attach(now time.Time, s *Session, claim *logpb.Claim, store Store
 	sub.sessions++
 	if !s.joining() {
 		sub.resumes = append(sub.resumes, &clusterpb.Resumption{
-			Session: s.number, Secret: s.secret, Life: s.life, Participant: s.participant,
+			Session: s.number, Secret: s.secret, MeetingId: s.meetingID, Participant: s.participant,
 			Position: s.position, Served: s.served.GetEpoch(), ServedBy: s.served.GetOwner().GetId(), Fallback: claim != r.claim, Recoverable: s.recoverable(store),
 			Ssrcs: s.route.ssrcs, TransportSequence: s.route.sequence,
 		})
@@ -101,7 +101,7 @@ func resumeMessage(name string, epoch uint64, batch []*clusterpb.Resumption) *cl
 	}
 	one := batch[0]
 	return &clusterpb.ToWorker{Session: one.GetSession(), Kind: &clusterpb.ToWorker_Attach{Attach: &clusterpb.Attach{
-		Room: name, Epoch: epoch, Secret: one.GetSecret(), Life: one.GetLife(), Participant: one.GetParticipant(),
+		Room: name, Epoch: epoch, Secret: one.GetSecret(), MeetingId: one.GetMeetingId(), Participant: one.GetParticipant(),
 		Position: one.GetPosition(), Served: one.GetServed(), ServedBy: one.GetServedBy(), Fallback: one.GetFallback(), Recoverable: one.GetRecoverable(),
 		Ssrcs: one.GetSsrcs(), TransportSequence: one.GetTransportSequence(),
 	}}}

@@ -43,24 +43,24 @@ type Claims struct {
 	RoomPrefix string `json:"lantern_room_prefix,omitempty"`
 	// SHA256 is the digest of a webhook's body, in base64.
 	SHA256 string `json:"sha256,omitempty"`
-	// Stay is in the tokens that a gateway gives its clients for coming back.
-	Stay Stay `json:"lantern_stay,omitzero"`
+	// Session is in the tokens that a gateway gives its clients for coming back.
+	Session Session `json:"lantern_stay,omitzero"`
 	// Call goes with it. It is sealed, and lets any gateway take the call over.
 	Call []byte `json:"lantern_call,omitempty"`
-	// Restricted says that she keeps her tracks from some people, so that her next stay does so from its start. Viewers names the others, unless that is long.
+	// Restricted says that she keeps her tracks from some people, so that her next session does so from its start. Viewers names the others, unless that is long.
 	Restricted bool   `json:"lantern_restricted,omitempty"`
 	Viewers    []byte `json:"lantern_viewers,omitempty"`
-	// Pass takes the place of Stay for a client that has been moved.
-	Pass []byte `json:"lantern_pass,omitempty"`
+	// TransferToken takes the place of session for a client that has been moved.
+	TransferToken []byte `json:"lantern_pass,omitempty"`
 	// Job is in the token of a bot that has been dispatched, and is the holder of its job.
 	Job uint64 `json:"lantern_job,string,omitempty"`
 }
 
-// Stay is a participant of one meeting.
-type Stay struct {
-	Life        uint64 `json:"life,string"`
+// Session is a participant of one meeting.
+type Session struct {
+	MeetingID   uint64 `json:"life,string"`
 	Participant uint32 `json:"participant"`
-	// A gateway that stops adds these, so that the next can read the stay's feed on from there.
+	// A gateway that stops adds these, so that the next can read the session's feed on from there.
 	Secret   []byte `json:"secret,omitempty"`
 	Position uint64 `json:"position,string,omitempty"`
 }

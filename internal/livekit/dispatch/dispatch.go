@@ -26,7 +26,7 @@ import (
 
 const (
 	// Each shard is asked once in searchGap on average. The gaps vary, so that no gateway always comes just after another.
-	searchGap, searchPatience = 80 * time.Millisecond, time.Second
+	searchGap, searchTimeout = 80 * time.Millisecond, time.Second
 	// maxServers is how many one gateway takes of each key.
 	maxServers = 1000
 )
@@ -153,7 +153,7 @@ func (d *Dispatcher) search() {
 // ask goes on for as long as a shard has news.
 func (d *Dispatcher) ask(shard int, searches []*clusterpb.AgentVacancy) {
 	for ; len(searches) > 0; searches = d.searches() {
-		ctx, cancel := context.WithTimeout(d.ctx, searchPatience)
+		ctx, cancel := context.WithTimeout(d.ctx, searchTimeout)
 		inspect := &clusterpb.Inspect{Vacancies: true, AgentSearches: searches}
 		reply, _ := d.Store.Call(ctx, shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Inspect{Inspect: inspect}}) // The next round asks again.
 		cancel()

@@ -28,12 +28,12 @@ import (
 )
 
 const (
-	// reportPatience covers a takeover of the room, or an election in its shard.
-	reportPatience = 3 * time.Second
-	// A bot has launchPatience to join. Its room is told once in launchGap that it is on its way.
-	launchPatience, launchGap = 30 * time.Second, 500 * time.Millisecond
-	// tokenLife is for the first join. A client that is in the room is given further tokens.
-	tokenLife = 10 * time.Minute
+	// reportTimeout covers a takeover of the room, or an election in its shard.
+	reportTimeout = 3 * time.Second
+	// A bot has launchTimeout to join. Its room is told once in launchGap that it is on its way.
+	launchTimeout, launchGap = 30 * time.Second, 500 * time.Millisecond
+	// tokenLifetime is for the first join. A client that is in the room is given further tokens.
+	tokenLifetime = 10 * time.Minute
 	// agentNameKey is the attribute by which LiveKit's clients know a bot's agent.
 	agentNameKey = "lk.agent_name"
 )
@@ -46,7 +46,7 @@ type jobKey struct {
 
 // report returns nil if the room's owner does not answer.
 func (d *Dispatcher) report(room string, report *clusterpb.AgentReport) *clusterpb.AgentAnswer {
-	ctx, cancel := context.WithTimeout(d.ctx, reportPatience)
+	ctx, cancel := context.WithTimeout(d.ctx, reportTimeout)
 	defer cancel()
 	reply, _ := d.Command(ctx, &clusterpb.Command{Room: room, AgentReport: report}) // A job that is still wanted is mentioned again.
 	return reply.GetAgentAnswer()
@@ -64,7 +64,7 @@ func (d *Dispatcher) look(vacancy *clusterpb.AgentVacancy) {
 	answer := d.report(name, &clusterpb.AgentReport{Kind: &clusterpb.AgentReport_Look{Look: wanted}})
 	for _, offer := range answer.GetOffers() {
 		offer.Dispatch.Type = wanted.GetType()
-		key := jobKey{model.Meeting{Name: name, Life: answer.GetScene().GetRoster().GetLife()}, agents.KeyOf(offer.GetJob())}
+		key := jobKey{model.Meeting{Name: name, MeetingID: answer.GetScene().GetRoster().GetLife()}, agents.KeyOf(offer.GetJob())}
 		go d.place(key, offer, answer.GetScene())
 	}
 }
@@ -184,7 +184,7 @@ func (l *launch) await() {
 			}
 		case <-time.After(launchGap):
 		}
-		if overdue := time.Since(began) > launchPatience; (overdue || l.server.responsive()) && !l.vouch(overdue) {
+		if overdue := time.Since(began) > launchTimeout; (overdue || l.server.responsive()) && !l.vouch(overdue) {
 			return
 		}
 	}
@@ -194,7 +194,7 @@ func (l *launch) await() {
 func (l *launch) vouch(overdue bool) bool {
 	var answer *clusterpb.AgentAnswer
 	if overdue {
-		answer = l.end(fmt.Sprintf("the bot did not join within %v", launchPatience))
+		answer = l.end(fmt.Sprintf("the bot did not join within %v", launchTimeout))
 	} else {
 		answer = l.tell(&clusterpb.JobLaunch{Holder: l.holder})
 	}
@@ -229,7 +229,7 @@ func (l *launch) sign(bot *livekitpb.FromAgent_Availability) (string, error) {
 	}
 	l.job.State.ParticipantIdentity = identity
 	return access.Sign(l.Keys()[0], access.Claims{
-		RegisteredClaims: jwt.RegisteredClaims{Subject: identity, IssuedAt: jwt.NewNumericDate(now), ExpiresAt: jwt.NewNumericDate(now.Add(tokenLife))},
+		RegisteredClaims: jwt.RegisteredClaims{Subject: identity, IssuedAt: jwt.NewNumericDate(now), ExpiresAt: jwt.NewNumericDate(now.Add(tokenLifetime))},
 		Name:             bot.GetName(), Kind: "agent", Metadata: bot.GetMetadata(), Attributes: attributes,
 		Video: access.Joining(l.room, l.server.permission), RoomPrefix: l.server.roomPrefix, Job: l.holder,
 	})

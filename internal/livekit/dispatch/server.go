@@ -24,8 +24,8 @@ const (
 	maxMessage = 256 << 10
 	// A server is pinged once in pingGap. It gets no job while it has been silent for stalled, and is dropped after deadAfter.
 	pingGap, stalled, deadAfter = 500 * time.Millisecond, 1500 * time.Millisecond, 30 * time.Second
-	// answerPatience is how long a server may take to register, or to decide on a job.
-	answerPatience = 10 * time.Second
+	// answerTimeout is how long a server may take to register, or to decide on a job.
+	answerTimeout = 10 * time.Second
 	// maxLaunches is how many jobs a server may be deciding on or starting at once.
 	maxLaunches = 32
 	// declinedFor is how long a server is not asked again about a job that it has declined.
@@ -64,7 +64,7 @@ type server struct {
 func register(ctx context.Context, conn *websocket.Conn, roomPrefix string) (*server, error) {
 	conn.SetReadLimit(maxMessage)
 	s := &server{conn: conn, id: "AW_" + rand.Text()[:12], roomPrefix: roomPrefix, heard: time.Now(), launches: map[string]chan *livekitpb.FromAgent{}, declined: map[jobKey]time.Time{}}
-	patient, cancel := context.WithTimeout(ctx, answerPatience)
+	patient, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	first, err := s.read(patient)
 	wish := first.GetRegister()
@@ -208,7 +208,7 @@ func (s *server) follow(job string) (news <-chan *livekitpb.FromAgent, done func
 // offer returns the server's answer, or nil if it gives none.
 func (s *server) offer(job *livekitpb.Job, news <-chan *livekitpb.FromAgent) *livekitpb.FromAgent_Availability {
 	s.send(&livekitpb.ToAgent{Kind: &livekitpb.ToAgent_Offer_{Offer: &livekitpb.ToAgent_Offer{Job: job}}})
-	for began := time.Now(); s.responsive() && time.Since(began) < answerPatience; {
+	for began := time.Now(); s.responsive() && time.Since(began) < answerTimeout; {
 		select {
 		case m := <-news:
 			return m.GetAvailability()

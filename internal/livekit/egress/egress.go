@@ -69,12 +69,12 @@ func startTrack(c *twirp.Call, request *livekitpb.TrackEgress) (proto.Message, e
 
 func read(c *twirp.Call, name string) (model.Meeting, *signalpb.Roster, error) {
 	r, err := c.ReadMeeting(name)
-	return model.Meeting{Name: name, Life: r.GetRoster().GetLife()}, r.GetRoster(), err
+	return model.Meeting{Name: name, MeetingID: r.GetRoster().GetLife()}, r.GetRoster(), err
 }
 
 // start cannot reach a later meeting, in which a track's id would mean another.
 func start(c *twirp.Call, m model.Meeting, wish *adminpb.StartRecording) (proto.Message, error) {
-	path, r := admin.PathWith(url.Values{"life": {strconv.FormatUint(m.Life, 10)}}, "rooms", m.Name, "recordings"), new(adminpb.Recording)
+	path, r := admin.PathWith(url.Values{"life": {strconv.FormatUint(m.MeetingID, 10)}}, "rooms", m.Name, "recordings"), new(adminpb.Recording)
 	if err := c.Ask(http.MethodPost, path, wish, r); err != nil {
 		return nil, err
 	}

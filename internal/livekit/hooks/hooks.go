@@ -21,7 +21,7 @@ import (
 	"github.com/lanternwork/lantern/token"
 )
 
-const tokenLife = 5 * time.Minute
+const tokenLifetime = 5 * time.Minute
 
 // Format is a webhook.Format.
 type Format struct {
@@ -37,7 +37,7 @@ func (f Format) Sign(header http.Header, body []byte) error {
 	}
 	digest := sha256.Sum256(body)
 	signed, err := access.Sign(key, access.Claims{
-		RegisteredClaims: jwt.RegisteredClaims{ExpiresAt: jwt.NewNumericDate(time.Now().Add(tokenLife))},
+		RegisteredClaims: jwt.RegisteredClaims{ExpiresAt: jwt.NewNumericDate(time.Now().Add(tokenLifetime))},
 		SHA256:           base64.StdEncoding.EncodeToString(digest[:]),
 	})
 	header.Set("Authorization", signed)
@@ -61,7 +61,7 @@ func (Format) Bodies(room string, event webhook.Event) (bodies [][]byte, err err
 // translate spells out what one of our events implies: that a leave ends tracks, and a meeting's end makes everybody leave.
 func translate(name string, event webhook.Event) (hooks []*livekitpb.Hook) {
 	roster := event.Scene.GetRoster()
-	m := model.Meeting{Name: name, Life: roster.GetLife()}
+	m := model.Meeting{Name: name, MeetingID: roster.GetLife()}
 	room := m.Scene(event.Scene)
 	if event.Event.GetGranted() != nil { // An app that uses only what LiveKit has gets only its events.
 		return nil
@@ -114,7 +114,7 @@ func egressHook(room string, notice *adminpb.Notice) *livekitpb.Hook {
 	return hook
 }
 
-// summaryOf returns a notice with only the summary of somebody whose stay an event has ended, or nil if that has none.
+// summaryOf returns a notice with only the summary of somebody whose session an event has ended, or nil if that has none.
 func summaryOf(participant uint32, notice *adminpb.Notice) *adminpb.Notice {
 	for _, summary := range append(slices.Clip(notice.GetStays().GetSummaries()), notice.GetSummary()) {
 		if summary.GetParticipant() == participant {

@@ -16,18 +16,18 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// Meeting is one life of a room. Its ids mean nothing in another.
+// Meeting is one of a room's meetings. Its ids mean nothing in another.
 type Meeting struct {
 	Name string
-	// Life is that of the roster.
-	Life uint64
+	// MeetingID is that of the roster.
+	MeetingID uint64
 }
 
 // tag makes a sid unique among meetings, as apps that use one for a database key expect.
 func (m Meeting) tag() string {
 	const digits = 13
 	h := fnv.New64a()
-	_, _ = h.Write(append(append(strconv.AppendUint(make([]byte, 0, 64), m.Life, 10), ' '), m.Name...)) // A hash takes any write.
+	_, _ = h.Write(append(append(strconv.AppendUint(make([]byte, 0, 64), m.MeetingID, 10), ' '), m.Name...)) // A hash takes any write.
 	tag := strconv.FormatUint(h.Sum64(), 36)
 	return strings.Repeat("0", digits-len(tag)) + tag
 }

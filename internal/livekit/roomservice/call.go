@@ -46,7 +46,7 @@ type meeting struct {
 }
 
 func (c *call) meetingOf(r *adminpb.Room) *meeting {
-	return &meeting{model.Meeting{Name: r.GetName(), Life: r.GetRoster().GetLife()}, c, r}
+	return &meeting{model.Meeting{Name: r.GetName(), MeetingID: r.GetRoster().GetLife()}, c, r}
 }
 
 func (c *call) read(name string) (*meeting, error) {
@@ -67,7 +67,7 @@ func (c *call) administer(name string) (*meeting, error) {
 
 // path returns one under the room's route. It cannot reach a later meeting, in which ids would mean something else.
 func (m *meeting) path(route ...string) string {
-	return admin.PathWith(url.Values{"life": {fmt.Sprint(m.Life)}}, append([]string{"rooms", m.Name}, route...)...)
+	return admin.PathWith(url.Values{"life": {fmt.Sprint(m.MeetingID)}}, append([]string{"rooms", m.Name}, route...)...)
 }
 
 func (m *meeting) change(method string, body proto.Message, route ...string) error {

@@ -50,7 +50,7 @@ func TestAClientIsToldOfATrackThatIsKeptFromIt(t *testing.T) {
 	}
 }
 
-func TestHerNextStayIsRestrictedFromItsStart(t *testing.T) {
+func TestHerNextSessionIsRestrictedFromItsStart(t *testing.T) {
 	first, next := newBench(t), newBench(t)
 	first.clientSays(`audience{}`)
 	next.hello.claims = first.lastToken()

@@ -16,7 +16,7 @@ const (
 func (h *hello) isBot() bool { return h.claims.Job != 0 }
 
 // vouch follows whatever shows that the client is alive. A bot may have no media by which its owner could tell.
-func (s *stay) vouch() {
+func (s *participantSession) vouch() {
 	if s.hello.isBot() && s.since(s.vouched) >= vouchGap {
 		s.vouched = s.now
 		s.session.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Report{Report: new(signalpb.Report)}})
@@ -24,7 +24,7 @@ func (s *stay) vouch() {
 }
 
 // checkBot follows each tick.
-func (s *stay) checkBot() {
+func (s *participantSession) checkBot() {
 	if s.hello.isBot() && s.since(s.vouched) > botSilence {
 		s.session.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Report{Report: &signalpb.Report{Unanswered: true}}})
 	}

@@ -34,7 +34,7 @@ const (
 // call serves one client. It is a state machine, which reads no clock and starts no goroutine.
 // Each step hands what has come to the parts whose job that is, and then lets the parts catch up.
 type call struct {
-	*stay
+	*participantSession
 	cancel func()
 	// up is the peer connection on which the client sends. It receives on down, which may be the same.
 	up, down      *connection
@@ -56,15 +56,15 @@ type call struct {
 	listening bool
 }
 
-// newCall starts from what the room has of the stay.
+// newCall starts from what the room has of the session.
 func newCall(now time.Time, server *Server, h *hello, main, receiver *delegate.Delegate, has *signalpb.Recalled) *call {
 	first := main.First()
-	s := &stay{
+	s := &participantSession{
 		now: now, mail: actor.NewMailbox[func()](), server: server, hello: h, session: main,
-		meeting: model.Meeting{Name: first.GetRoom(), Life: has.GetRoster().GetLife()}, roster: roster.New(has.GetRoster()),
+		meeting: model.Meeting{Name: first.GetRoom(), MeetingID: has.GetRoster().GetLife()}, roster: roster.New(has.GetRoster()),
 	}
 	s.self = cmp.Or(s.roster.Participant(first.GetParticipant()), has.GetSelf())
-	c := &call{stay: s, messages: newMessages(s)}
+	c := &call{participantSession: s, messages: newMessages(s)}
 	s.ctx, c.cancel = context.WithCancel(context.Background())
 	c.up = s.newConnection(main, c.messages, false)
 	c.down = c.up
@@ -72,14 +72,14 @@ func newCall(now time.Time, server *Server, h *hello, main, receiver *delegate.D
 		c.down = s.newConnection(receiver, c.messages, true)
 	}
 	c.messages.from = c.up
-	c.profile = &profile{stay: s, changes: s.newQueue(main)}
-	c.publications = &publications{stay: s, changes: c.up.changes}
+	c.profile = &profile{participantSession: s, changes: s.newQueue(main)}
+	c.publications = &publications{participantSession: s, changes: c.up.changes}
 	c.publications.inheritAudience()
 	c.subscriptions = newSubscriptions(s, receiver)
 	c.news = newNews(s, c.publications, has.GetRoster().GetPosition())
-	c.deliveries = &deliveries{stay: s, to: c.down, news: c.news, floor: has.GetRoster().GetPosition()}
+	c.deliveries = &deliveries{participantSession: s, to: c.down, news: c.news, floor: has.GetRoster().GetPosition()}
 	c.news.deliveries, c.news.summary, s.save = c.deliveries, c.sealedSummary, c.news.renewToken
-	c.negotiator = &negotiator{stay: s, up: c.up, down: c.down, publications: c.publications, subscriptions: c.subscriptions}
+	c.negotiator = &negotiator{participantSession: s, up: c.up, down: c.down, publications: c.publications, subscriptions: c.subscriptions}
 	return c
 }
 

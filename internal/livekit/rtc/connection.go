@@ -32,7 +32,7 @@ const (
 
 // connection is the server's end of one peer connection: a participant's transport, and the DTLS and data channels on it.
 type connection struct {
-	*stay
+	*participantSession
 	// session is that of the transport's participant.
 	session       *delegate.Delegate
 	opensChannels bool
@@ -61,8 +61,8 @@ type connection struct {
 	roundTripMs int64
 }
 
-func (s *stay) newConnection(session *delegate.Delegate, ms *messages, opensChannels bool) *connection {
-	c := &connection{stay: s, session: session, opensChannels: opensChannels, messages: ms, changes: s.newQueue(session), fingerprint: s.server.dtls.Fingerprint}
+func (s *participantSession) newConnection(session *delegate.Delegate, ms *messages, opensChannels bool) *connection {
+	c := &connection{participantSession: s, session: session, opensChannels: opensChannels, messages: ms, changes: s.newQueue(session), fingerprint: s.server.dtls.Fingerprint}
 	c.channels = datachannel.New(c.channelConfig())
 	return c
 }
@@ -251,11 +251,11 @@ func (c *connection) noteRoundTrip(ms int64) {
 	}
 }
 
-func (c *connection) close(keepStay bool) {
+func (c *connection) close(keepSession bool) {
 	if c.handshake != nil {
 		c.handshake.Cancel()
 	}
-	if keepStay {
+	if keepSession {
 		c.session.Close()
 	} else {
 		c.session.Leave()

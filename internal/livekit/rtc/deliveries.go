@@ -37,7 +37,7 @@ type parcel struct {
 // deliveries carries the room's messages to the client's data channels. A reliable packet's number is its
 // position, so a client drops what a second gateway repeats, and says at a resume how far it has come.
 type deliveries struct {
-	*stay
+	*participantSession
 	to   *connection
 	news *news
 	// sent have yet to be acknowledged, and held to be sent. heldBytes is the size of those.
@@ -46,7 +46,7 @@ type deliveries struct {
 	// waits is until when nothing is sent. Nor is anything while the gateway is withholding it for a successor.
 	waits       time.Time
 	withholding bool
-	// floor is the first position from which the stay's feed can be read. The client has had all through had, which was last saved.
+	// floor is the first position from which the session's feed can be read. The client has had all through had, which was last saved.
 	floor, had, saved uint64
 	// delivered is when the client last acknowledged a packet.
 	delivered time.Time

@@ -18,8 +18,8 @@ import (
 const (
 	// A channel that has brought nothing for longQuiet is empty. A client that never pauses for that long gets choosyFor, and then shortQuiet must do.
 	longQuiet, shortQuiet, choosyFor = 500 * time.Millisecond, 10 * time.Millisecond, 5 * time.Second
-	// EvictionPatience is how long a call may wait for that, as through a store outage. Supervisors commonly allow a stop 30 s.
-	EvictionPatience = 20 * time.Second
+	// EvictionTimeout is how long a call may wait for that, as through a store outage. Supervisors commonly allow a stop 30 s.
+	EvictionTimeout = 20 * time.Second
 	// rejoinWait is how long a client may go on sending once it is told. livekit-client does so for up to 500 ms, so that not all come at once.
 	rejoinWait = 3 * time.Second
 	// balancerWait is how long a balancer has to notice the stop, and emptyWait how long a call that can move then has to run empty.
@@ -69,7 +69,7 @@ func (c *call) sendAwayIfEmpty(waited time.Duration) bool {
 	if shaking := !movable && c.version() >= version.MovingCalls; shaking && c.socket != nil && waited < handshake.Timeout {
 		return false
 	}
-	overdue := waited > EvictionPatience || movable && waited > emptyWait
+	overdue := waited > EvictionTimeout || movable && waited > emptyWait
 	quiet := silence > longQuiet || (movable || waited > choosyFor) && silence > shortQuiet
 	c.deliveries.withholding = c.deliveries.withholding || quiet || overdue
 	// livekit-client joins again if it must resume with an offer open.
@@ -96,18 +96,18 @@ func (c *call) awaitSuccessor() {
 		return
 	}
 	idle := !e.asked.IsZero() && c.since(e.asked) > resumeWait && c.socket == nil && c.messages.settled()
-	if idle || c.since(e.began) > EvictionPatience && c.movable() {
+	if idle || c.since(e.began) > EvictionTimeout && c.movable() {
 		c.end(moved("the gateway has stopped"))
 	}
 }
 
-// recap passes on the others' messages in a feed from before the roster, which was that of a stay. A sender who has
+// recap passes on the others' messages in a feed from before the roster, which was that of a session. A sender who has
 // joined again since gets the id that the client knows. One who has left for good is introduced first, and leaves afterwards.
-func (c *call) recap(stay uint32, feed []*signalpb.Event) {
+func (c *call) recap(session uint32, feed []*signalpb.Event) {
 	senders := map[uint32]*signalpb.Participant{}
 	for _, event := range feed {
 		left := event.GetLeft()
-		if left == nil || left.Hidden || left.Participant == stay {
+		if left == nil || left.Hidden || left.Participant == session {
 			continue
 		}
 		senders[left.Participant] = identified(c.roster.Participants, left.Identity)
@@ -117,9 +117,9 @@ func (c *call) recap(stay uint32, feed []*signalpb.Event) {
 		}
 	}
 	for _, event := range feed {
-		if order := model.OrderIn(event, stay); order != nil {
+		if order := model.OrderIn(event, session); order != nil {
 			c.subscriptions.order(order)
-		} else if event.GetMessage() != nil && event.Actor != stay {
+		} else if event.GetMessage() != nil && event.Actor != session {
 			sender := senders[event.Actor]
 			c.deliveries.add(event, cmp.Or(sender, c.deliveries.sender(event.Actor)), sender != nil && c.roster.Participant(sender.Id) == nil)
 		}

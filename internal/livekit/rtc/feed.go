@@ -14,8 +14,8 @@ import (
 func (c *call) hear(conn *connection) {
 	for range turnLength {
 		m, err := conn.session.Poll()
-		if refused, ok := errors.AsType[*delegate.RefusedError](err); ok && refused.Pass != nil {
-			c.news.sendToken(c.hello.moved(refused.Pass, c.now))
+		if refused, ok := errors.AsType[*delegate.RefusedError](err); ok && refused.TransferToken != nil {
+			c.news.sendToken(c.hello.moved(refused.TransferToken, c.now))
 			c.end(rejoin(livekitpb.DisconnectReason_MIGRATION, "the participant has been moved"))
 		} else if ok && conn == c.up && !passing(refused.Why) {
 			c.end(stop(livekitpb.DisconnectReason_STATE_MISMATCH, err.Error()))

@@ -6,10 +6,10 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// A client that keeps sending is listened to for flushPatience. A move that has not come flushLife after the owner last asked has been given up.
-const flushPatience, flushLife = 500 * time.Millisecond, 3 * time.Second
+// A client that keeps sending is listened to for flushTimeout. A move that has not come flushLifetime after the owner last asked has been given up.
+const flushTimeout, flushLifetime = 500 * time.Millisecond, 3 * time.Second
 
-// flush is an owner's wish that all acknowledged packets commit, since the stay is about to end in a move.
+// flush is an owner's wish that all acknowledged packets commit, since the session is about to end in a move.
 type flush struct {
 	number       uint64
 	began, asked time.Time
@@ -30,8 +30,8 @@ func (ms *messages) serveFlush(now time.Time) time.Time {
 	if f == nil {
 		return time.Time{}
 	}
-	over := now.Sub(f.asked) >= flushLife
-	closed := !over && (ms.from.channels.Deaf || ms.settled() && ms.silence() >= shortQuiet || now.Sub(f.began) >= flushPatience)
+	over := now.Sub(f.asked) >= flushLifetime
+	closed := !over && (ms.from.channels.Deaf || ms.settled() && ms.silence() >= shortQuiet || now.Sub(f.began) >= flushTimeout)
 	ms.from.channels.Deaf = closed
 	switch {
 	case over:
@@ -43,5 +43,5 @@ func (ms *messages) serveFlush(now time.Time) time.Time {
 		f.answered = true
 		ms.session.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Report{Report: &signalpb.Report{Flushed: f.number}}})
 	}
-	return f.asked.Add(flushLife)
+	return f.asked.Add(flushLifetime)
 }

@@ -100,7 +100,7 @@ func (c *call) handOver(encoded []byte) {
 	}
 	answer := &livekitpb.Handover{Asker: asker, Call: c.describe(true), Updates: c.profile.open}
 	for _, conn := range c.connections() {
-		answer.Stays = append(answer.Stays, c.recalled(conn))
+		answer.Sessions = append(answer.Sessions, c.recalled(conn))
 	}
 	c.handover = handover{asker, session.Encode(answer)}
 	c.session.SendHandover(c.handover.answer)
@@ -120,7 +120,7 @@ func askerOf(encoded []byte) uint64 {
 func (c *call) recalled(conn *connection) *signalpb.Recalled {
 	has := &signalpb.Recalled{Transport: conn.described, Counter: conn.session.NextCounter(), Roster: &signalpb.Roster{Position: conn.session.Position()}}
 	if conn == c.up {
-		has.Roster, has.Self = c.roster.At(c.meeting.Life, conn.session.Position()), c.self
+		has.Roster, has.Self = c.roster.At(c.meeting.MeetingID, conn.session.Position()), c.self
 	}
 	for i, s := range c.subscriptions.slots {
 		if conn == c.down && s.playing != 0 {

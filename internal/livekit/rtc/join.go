@@ -26,8 +26,8 @@ import (
 	"github.com/lanternwork/lantern/token"
 )
 
-// A client is given a token for coming back that lasts for tokenLife, and a new one every tokenRenewal.
-const tokenLife, tokenRenewal = 10 * time.Minute, 2 * time.Minute
+// A client is given a token for coming back that lasts for tokenLifetime, and a new one every tokenRenewal.
+const tokenLifetime, tokenRenewal = 10 * time.Minute, 2 * time.Minute
 
 // join enters the room. A participant has one transport, so a hidden one joins too for a second peer connection.
 func (s *Server) join(r *http.Request, h *hello) (*call, error) {
@@ -48,10 +48,10 @@ func (s *Server) join(r *http.Request, h *hello) (*call, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	join := &signalpb.Join{Transport: newTransport(!h.twoConnections), Pass: h.claims.Pass}
+	join := &signalpb.Join{Transport: newTransport(!h.twoConnections), Pass: h.claims.TransferToken}
 	join.Transport.FollowsMoves, join.Transport.Job = !h.isBot(), h.claims.Job
-	if stay := h.claims.Stay; stay.Participant != 0 {
-		join.Previous = &signalpb.PreviousStay{Life: stay.Life, Participant: stay.Participant}
+	if session := h.claims.Session; session.Participant != 0 {
+		join.Previous = &signalpb.PreviousStay{Life: session.MeetingID, Participant: session.Participant}
 	}
 	main, err := enter(claims, join)
 	for redirect(join, err) {
@@ -60,7 +60,7 @@ func (s *Server) join(r *http.Request, h *hello) (*call, error) {
 	if err != nil {
 		return nil, err
 	}
-	h.claims.Video.Room, h.claims.Pass = main.First().GetRoom(), nil
+	h.claims.Video.Room, h.claims.TransferToken = main.First().GetRoom(), nil
 	receiver := main
 	if h.twoConnections {
 		hidden := token.Claims{
@@ -80,9 +80,9 @@ func (s *Server) join(r *http.Request, h *hello) (*call, error) {
 	}
 	first := main.First()
 	c := newCall(time.Now(), s, h, main, receiver, &signalpb.Recalled{Roster: first.GetRoster(), Self: first.GetHiddenSelf()})
-	if join.Previous != nil && h.claims.Stay.Secret != nil {
-		feed, err := s.restOfFeed(r, h.claims.Video.Room, h.claims.Stay)
-		c.recap(h.claims.Stay.Participant, feed)
+	if join.Previous != nil && h.claims.Session.Secret != nil {
+		feed, err := s.restOfFeed(r, h.claims.Video.Room, h.claims.Session)
+		c.recap(h.claims.Session.Participant, feed)
 		if err != nil {
 			slog.Warn("packets were missed in a rejoin", "protocol", "livekit", "room", h.claims.Video.Room, "identity", claims.Identity, "why", err)
 		}
@@ -91,19 +91,19 @@ func (s *Server) join(r *http.Request, h *hello) (*call, error) {
 	return c, nil
 }
 
-// restOfFeed returns an evicted stay's events, from its eviction until a join replaced it.
-func (s *Server) restOfFeed(r *http.Request, room string, stay access.Stay) ([]*signalpb.Event, error) {
+// restOfFeed returns an evicted session's events, from its eviction until a join replaced it.
+func (s *Server) restOfFeed(r *http.Request, room string, session access.Session) ([]*signalpb.Event, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), missedWait)
 	defer cancel()
-	resume := &signalpb.Resume{Room: room, Life: stay.Life, Participant: stay.Participant, Secret: stay.Secret, Position: stay.Position}
+	resume := &signalpb.Resume{Room: room, Life: session.MeetingID, Participant: session.Participant, Secret: session.Secret, Position: session.Position}
 	return delegate.RestOfFeed(ctx, s.Opener(r), resume)
 }
 
 // redirect changes a join whose refusal sends it to another room, and reports whether it has.
 func redirect(join *signalpb.Join, err error) bool {
 	switch refused, ok := errors.AsType[*delegate.RefusedError](err); {
-	case ok && refused.Pass != nil:
-		join.Pass, join.TurnBack, join.Previous = refused.Pass, false, nil
+	case ok && refused.TransferToken != nil:
+		join.Pass, join.TurnBack, join.Previous = refused.TransferToken, false, nil
 	case ok && join.Pass != nil && !join.TurnBack && joining.TurnsBack(refused.Why.GetCode()):
 		join.TurnBack = true
 	default:
@@ -172,20 +172,20 @@ func (h *hello) ownClaims(now time.Time) (token.Claims, error) {
 }
 
 // renewed returns the claims with which the client can come back as she is now. They are as old as the app's token, and name
-// her stay, so they undo no removal, replace nobody who has joined as her since, and enter no later meeting.
-func (h *hello) renewed(self *livekitpb.ParticipantInfo, stay access.Stay, now time.Time) access.Claims {
+// her session, so they undo no removal, replace nobody who has joined as her since, and enter no later meeting.
+func (h *hello) renewed(self *livekitpb.ParticipantInfo, session access.Session, now time.Time) access.Claims {
 	c := h.claims
-	c.Name, c.Metadata, c.Attributes, c.Stay, c.Call = self.GetName(), self.GetMetadata(), self.GetAttributes(), stay, nil
-	c.IssuedAt, c.ExpiresAt = jwt.NewNumericDate(h.issued()), jwt.NewNumericDate(now.Add(tokenLife))
+	c.Name, c.Metadata, c.Attributes, c.Session, c.Call = self.GetName(), self.GetMetadata(), self.GetAttributes(), session, nil
+	c.IssuedAt, c.ExpiresAt = jwt.NewNumericDate(h.issued()), jwt.NewNumericDate(now.Add(tokenLifetime))
 	c.Video.CanUpdateOwnMetadata = self.GetPermission().GetCanUpdateMetadata()
 	c.RoomConfig = access.Claims{}.RoomConfig
 	c.Video.RoomCreate, c.Video.RoomList, c.Video.RoomAdmin = false, false, false
 	return c
 }
 
-// moved is renewed for a client that is to join with a pass, which has her name and attributes.
-func (h *hello) moved(pass []byte, now time.Time) access.Claims {
-	c := h.renewed(nil, access.Stay{}, now)
-	c.Pass = pass
+// moved is renewed for a client that is to join with a transfer token, which has her name and attributes.
+func (h *hello) moved(transferToken []byte, now time.Time) access.Claims {
+	c := h.renewed(nil, access.Session{}, now)
+	c.TransferToken = transferToken
 	return c
 }

@@ -27,7 +27,7 @@ const (
 
 // messages carries packets from the client's data channels to the room.
 type messages struct {
-	*stay
+	*participantSession
 	from   *connection
 	outbox *outbox
 	ledger ledger
@@ -46,8 +46,8 @@ type messages struct {
 	flush *flush
 }
 
-func newMessages(s *stay) *messages {
-	return &messages{stay: s, outbox: &outbox{stay: s}, lossyLimit: rate.NewLimiter(2*room.LossyRate, 2*room.LossyBurst)}
+func newMessages(s *participantSession) *messages {
+	return &messages{participantSession: s, outbox: &outbox{participantSession: s}, lossyLimit: rate.NewLimiter(2*room.LossyRate, 2*room.LossyBurst)}
 }
 
 // read takes as many reliable packets as the client's limits allow, so that it cannot outrun the room. It returns when to go on, or zero.

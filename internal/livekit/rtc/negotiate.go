@@ -21,7 +21,7 @@ const (
 // negotiator exchanges descriptions with the client. With one peer connection only the
 // client offers, when it is asked to. On a second one, only the server does.
 type negotiator struct {
-	*stay
+	*participantSession
 	up, down      *connection
 	publications  *publications
 	subscriptions *subscriptions

@@ -37,7 +37,7 @@ var ratings = map[signalpb.Quality_Level]struct {
 
 // news follows the feed, and tells the client who is in the room and how they are. LiveKit's clients are sent states, and not events.
 type news struct {
-	*stay
+	*participantSession
 	publications *publications
 	deliveries   *deliveries
 	// version is the position of the last event, so it rises through a change of gateway too.
@@ -62,11 +62,11 @@ type departure struct {
 	told bool
 }
 
-func newNews(s *stay, own *publications, position uint64) *news {
-	return &news{stay: s, publications: own, version: uint32(position), stale: map[uint32]bool{}}
+func newNews(s *participantSession, own *publications, position uint64) *news {
+	return &news{participantSession: s, publications: own, version: uint32(position), stale: map[uint32]bool{}}
 }
 
-func (n *news) room() *livekitpb.Room { return n.meeting.Room(n.roster.At(n.meeting.Life, 0)) }
+func (n *news) room() *livekitpb.Room { return n.meeting.Room(n.roster.At(n.meeting.MeetingID, 0)) }
 
 func (n *news) describe(p *signalpb.Participant, tracks []*signalpb.Track) *livekitpb.ParticipantInfo {
 	info := n.meeting.Participant(p, tracks)
@@ -137,7 +137,7 @@ func (n *news) noteDeparture(left *signalpb.Leave) {
 	switch p := n.roster.Participant(left.GetParticipant()); {
 	case left.GetParticipant() == n.self.GetId() && left.GetReason() == signalpb.Leave_REASON_TIMED_OUT && !n.hello.isBot(): // A bot has then lost its job.
 		n.end(rejoin(reason, "the room's owner had lost this gateway"))
-	case left.GetParticipant() == n.self.GetId() && left.GetReason() == signalpb.Leave_REASON_MOVED: // Her pass follows.
+	case left.GetParticipant() == n.self.GetId() && left.GetReason() == signalpb.Leave_REASON_MOVED: // Her transfer token follows.
 	case left.GetParticipant() == n.self.GetId():
 		n.end(stop(reason, "the participant is no longer in the room"))
 	case p != nil:
@@ -225,17 +225,17 @@ func (n *news) tick() {
 	n.unsaved = n.unsaved || age > tokenRenewal || age > n.deliveries.staleAfter()
 }
 
-// renewToken sends one that names the present stay. A client that has been sent away keeps the one that it was sent away with.
+// renewToken sends one that names the present session. A client that has been sent away keeps the one that it was sent away with.
 func (n *news) renewToken() {
 	if n.socket == nil || n.left {
 		return
 	}
-	stay := access.Stay{Life: n.meeting.Life, Participant: n.self.GetId()}
+	session := access.Session{MeetingID: n.meeting.MeetingID, Participant: n.self.GetId()}
 	if ds := n.deliveries; ds.withholding {
-		stay.Secret, stay.Position = n.session.Resumption().GetSecret(), ds.before(ds.held)
+		session.Secret, session.Position = n.session.Resumption().GetSecret(), ds.before(ds.held)
 	}
 	n.renewed, n.unsaved = n.now, false
-	claims := n.hello.renewed(n.describeSelf(), stay, n.renewed)
+	claims := n.hello.renewed(n.describeSelf(), session, n.renewed)
 	claims.Call = n.summary()
 	n.sendToken(claims)
 }

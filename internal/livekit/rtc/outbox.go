@@ -24,14 +24,14 @@ type letter struct {
 
 // mayOvertake reports that a letter could reach somebody first, if she has joined again and an earlier one must be sent to her anew.
 func (l *letter) mayOvertake(earlier *letter) bool {
-	toHerNextStay := l.to.GetIdentity() == earlier.to.GetIdentity() && l.to.GetId() != earlier.to.GetId()
-	return earlier.to != nil && (l.to == nil || toHerNextStay)
+	toHerNextSession := l.to.GetIdentity() == earlier.to.GetIdentity() && l.to.GetId() != earlier.to.GetId()
+	return earlier.to != nil && (l.to == nil || toHerNextSession)
 }
 
 // outbox commits a client's packets once and in order, with many under way. They are asked
 // for as a chain, so a passing refusal of one is that of all after it.
 type outbox struct {
-	*stay
+	*participantSession
 	letters []*letter
 	// asked counts the letters that await an answer. Unless halted is set, they are the first ones.
 	asked int
@@ -91,7 +91,7 @@ func (o *outbox) answered(l *letter, why *signalpb.Error) {
 	}
 }
 
-// follow gives a refused letter to the stay that has replaced its recipient, and reports whether there is one.
+// follow gives a refused letter to the session that has replaced its recipient, and reports whether there is one.
 func (o *outbox) follow(l *letter, why *signalpb.Error) bool {
 	if l.to == nil || why.GetCode() != signalpb.Error_CODE_NOT_FOUND {
 		return false

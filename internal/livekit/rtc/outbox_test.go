@@ -129,7 +129,7 @@ func TestAClientIsHeardWhileItWaitsToJoinAgain(t *testing.T) {
 	})
 }
 
-// The room ends her stay in the commit that moves her, and takes no request of hers afterwards.
+// The room ends her session in the commit that moves her, and takes no request of hers afterwards.
 func TestAMoveLosesNoPacketThatTheGatewayHasAcknowledged(t *testing.T) {
 	onBench(t, func(b *bench) {
 		b.sends("ab")
@@ -142,7 +142,7 @@ func TestAMoveLosesNoPacketThatTheGatewayHasAcknowledged(t *testing.T) {
 		if got := b.commitMessages(); got != "ab" || b.flushed != 7 || b.client.channels.Pending() == 0 {
 			t.Fatalf("%q has committed, the answer is %d, and %d bytes are unacknowledged", got, b.flushed, b.client.channels.Pending())
 		}
-		b.pass(2 * flushLife)
+		b.pass(2 * flushLifetime)
 		if got := b.commitMessages(); got != "c" {
 			t.Errorf("once no move has come, %q commits", got)
 		}

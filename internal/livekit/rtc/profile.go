@@ -11,7 +11,7 @@ import (
 
 // profile changes the participant's own name, metadata and attributes.
 type profile struct {
-	*stay
+	*participantSession
 	changes *queue
 	// open has the updates that the room has yet to decide.
 	open []*livekitpb.UpdateSelf

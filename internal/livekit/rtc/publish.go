@@ -40,7 +40,7 @@ type publication struct {
 
 // publications keeps the room agreed with the client on what that sends.
 type publications struct {
-	*stay
+	*participantSession
 	changes *queue
 	all     []*publication
 	serial  uint32

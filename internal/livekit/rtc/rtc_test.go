@@ -381,14 +381,14 @@ func TestAnEvictionWaitsForThePacketInHandButNotForEver(t *testing.T) {
 			b.sends("x")
 			b.pass(time.Second)
 			b.evict()
-			b.pass(EvictionPatience / 2)
+			b.pass(EvictionTimeout / 2)
 			if b.eviction.told {
 				t.Fatal("the client is sent away before its packet has committed")
 			}
 			if commits {
 				b.commit()
 			} else {
-				b.pass(EvictionPatience / 2)
+				b.pass(EvictionTimeout / 2)
 			}
 			b.pass(time.Second)
 			if !b.eviction.told {

@@ -63,7 +63,7 @@ func (c *call) finish() {
 	calls.Dec()
 	c.handover.linger(c.session)
 	for _, conn := range c.connections() {
-		// An evicted stay collects messages until her next one replaces it.
+		// An evicted session collects messages until her next one replaces it.
 		conn.close(c.ending.moved || conn == c.up && (c.eviction.told || c.hello.isBot() && !c.left))
 	}
 	if c.socket != nil {
@@ -124,15 +124,15 @@ func (s *Server) takeOver(r *http.Request, h *hello) (*takeover, error) {
 			break
 		}
 		select {
-		case <-t.stays[0].session.Ready():
-		case <-t.stays[len(t.stays)-1].session.Ready():
+		case <-t.sessions[0].session.Ready():
+		case <-t.sessions[len(t.sessions)-1].session.Ready():
 		case <-ticks:
 		case <-ctx.Done():
 			err = fmt.Errorf("neither the last gateway nor the owner has answered: %w", ctx.Err())
 		}
 	}
 	if err != nil {
-		for _, taken := range t.stays {
+		for _, taken := range t.sessions {
 			taken.session.Close()
 		}
 	}

@@ -67,7 +67,7 @@ func (c *call) resume(sock *socket, h *hello) {
 	}
 }
 
-// reportDevice gives the stay's summary what the client has said of itself.
+// reportDevice gives the session's summary what the client has said of itself.
 func (c *call) reportDevice() {
 	report := &signalpb.Report{Device: c.hello.device(), Path: c.hello.GetClient().GetNetwork()}
 	c.session.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Report{Report: report}})

@@ -58,9 +58,9 @@ type subscriptions struct {
 	revision, caughtUp int
 }
 
-func newSubscriptions(s *stay, receiver *delegate.Delegate) *subscriptions {
+func newSubscriptions(s *participantSession, receiver *delegate.Delegate) *subscriptions {
 	ss := &subscriptions{receiver: receiver, wishes: wishes{
-		stay: s, byTrack: map[uint32]wish{}, talked: map[uint32]int{}, barred: map[uint32]bool{}, orders: map[uint32]bool{}, changed: true,
+		participantSession: s, byTrack: map[uint32]wish{}, talked: map[uint32]int{}, barred: map[uint32]bool{}, orders: map[uint32]bool{}, changed: true,
 	}}
 	ss.slots = slices.Concat(slices.Repeat([]slot{{kind: sdp.Video}}, room.MaxVideoSlots), slices.Repeat([]slot{{kind: sdp.Audio}}, room.MaxAudioSlots))
 	ss.takeAddedSlots()

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// askInterval is how often the last gateway is asked for the call. The owner is asked for the stay every recallInterval.
+	// askInterval is how often the last gateway is asked for the call. The owner is asked for the session every recallInterval.
 	askInterval, recallInterval = 200 * time.Millisecond, time.Second
 	// The last gateway has slowWait to answer. If it has no session it has absentWait, since it may only be following a handoff.
 	slowWait, absentWait = 2 * time.Second, 300 * time.Millisecond
@@ -37,17 +37,17 @@ type takeover struct {
 	state    *livekitpb.Call
 	asker    uint64
 	handover *livekitpb.Handover
-	// stays has one for each connection.
-	stays []*takenStay
+	// sessions has one for each connection.
+	sessions []*takenSession
 	// The present owner was first seen at began. The last gateway was last asked at asked, and the owner at recalled.
 	began, asked, recalled time.Time
 	call                   *call
 }
 
-// takenStay is the session of one connection, before there is a call.
-type takenStay struct {
+// takenSession is the session of one connection, before there is a call.
+type takenSession struct {
 	session *delegate.Delegate
-	// heard has all that the session has brought, and has is what the room has of the stay.
+	// heard has all that the session has brought, and has is what the room has of the session.
 	heard []*signalpb.ServerMessage
 	has   *signalpb.Recalled
 }
@@ -59,7 +59,7 @@ func (s *Server) newTakeover(h *hello) (*takeover, error) {
 		return nil, errors.New("the token has no call that can move")
 	}
 	own := t.state.Connections[0].Resume
-	if h.GetParticipantSid() != (model.Meeting{Name: own.GetRoom(), Life: own.GetLife()}).ParticipantSID(own.GetParticipant()) {
+	if h.GetParticipantSid() != (model.Meeting{Name: own.GetRoom(), MeetingID: own.GetLife()}).ParticipantSID(own.GetParticipant()) {
 		return nil, errors.New("the token is that of another stay")
 	}
 	return t, nil
@@ -77,16 +77,16 @@ func (t *takeover) attach(ctx context.Context, open delegate.Opener) error {
 		if err != nil {
 			return err
 		}
-		t.stays = append(t.stays, &takenStay{session: d})
+		t.sessions = append(t.sessions, &takenSession{session: d})
 	}
 	return nil
 }
 
 // step builds the call once the last gateway has answered, or has had its time and the owner has answered in its place.
 func (t *takeover) step(now time.Time) error {
-	main := t.stays[0]
+	main := t.sessions[0]
 	ready, epoch := true, main.session.Epoch()
-	for _, taken := range t.stays {
+	for _, taken := range t.sessions {
 		if err := t.poll(taken); err != nil {
 			return err
 		}
@@ -108,14 +108,14 @@ func (t *takeover) step(now time.Time) error {
 	}
 	if !ready && now.Sub(t.recalled) >= recallInterval {
 		t.recalled = now
-		for _, taken := range t.stays {
+		for _, taken := range t.sessions {
 			taken.session.Recall()
 		}
 	}
 	return nil
 }
 
-func (t *takeover) poll(taken *takenStay) error {
+func (t *takeover) poll(taken *takenSession) error {
 	for {
 		m, err := taken.session.Poll()
 		answer := new(livekitpb.Handover)
@@ -128,17 +128,17 @@ func (t *takeover) poll(taken *takenStay) error {
 			}
 		case m.GetHandover() == nil:
 			taken.heard = append(taken.heard, m)
-		case proto.Unmarshal(m.GetHandover(), answer) == nil && answer.Asker == t.asker && len(answer.Stays) == len(t.stays):
+		case proto.Unmarshal(m.GetHandover(), answer) == nil && answer.Asker == t.asker && len(answer.Sessions) == len(t.sessions):
 			t.handover = answer
-			for i, has := range answer.Stays {
-				t.stays[i].has = has
+			for i, has := range answer.Sessions {
+				t.sessions[i].has = has
 			}
 		}
 	}
 }
 
 func (t *takeover) build(now time.Time) error {
-	main, last, summary := t.stays[0], t.stays[len(t.stays)-1], t.state
+	main, last, summary := t.sessions[0], t.sessions[len(t.sessions)-1], t.state
 	if t.handover != nil {
 		t.state = t.handover.Call
 	}
@@ -146,7 +146,7 @@ func (t *takeover) build(now time.Time) error {
 	c := newCall(now, t.server, t.hello, main.session, last.session, main.has)
 	t.call = c
 	for i, conn := range c.connections() {
-		if err := conn.restore(t.state.Connections[i], t.stays[i].has); err != nil {
+		if err := conn.restore(t.state.Connections[i], t.sessions[i].has); err != nil {
 			c.cancel()
 			return err
 		}
@@ -169,7 +169,7 @@ func (t *takeover) restoreDeliveries(from uint64) {
 			ds.sent = []parcel{{position: from + 1, receipt: ds.to.channels.Receipt()}}
 		}
 	case t.hello.GetClient().GetSdk() == goSDK: // It neither says what it has had, nor drops a copy. So it gets what no gateway can have had.
-		ds.had = cmp.Or(t.stays[0].has.GetFedThrough(), t.stays[0].has.GetRoster().GetPosition())
+		ds.had = cmp.Or(t.sessions[0].has.GetFedThrough(), t.sessions[0].has.GetRoster().GetPosition())
 	default:
 		ds.inheriting, ds.waits = true, ds.now.Add(syncWait)
 	}
@@ -202,7 +202,7 @@ func (t *takeover) begin(sock *socket) {
 func (t *takeover) replay() {
 	c := t.call
 	var past []*signalpb.Event
-	for i, taken := range t.stays {
+	for i, taken := range t.sessions {
 		for _, m := range taken.heard {
 			feed := m.GetFeed()
 			for len(feed.GetEvents()) > 0 && feed.Events[0].Position <= taken.has.GetRoster().GetPosition() {
@@ -221,7 +221,7 @@ func (t *takeover) replay() {
 	c.recap(c.self.GetId(), past)
 	for i, conn := range c.connections() {
 		conn.fromRoom(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Attached{Attached: conn.session.First()}})
-		for _, m := range t.stays[i].heard {
+		for _, m := range t.sessions[i].heard {
 			c.take(conn, m)
 		}
 	}

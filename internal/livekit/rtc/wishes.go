@@ -30,7 +30,7 @@ type wish struct {
 
 // wishes decides which tracks a client should receive, and at what size.
 type wishes struct {
-	*stay
+	*participantSession
 	byTrack map[uint32]wish
 	// talked has, for each participant, how many lists of talkers had come when she was last in one.
 	talked map[uint32]int

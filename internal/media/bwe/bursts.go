@@ -11,9 +11,9 @@ const (
 	clippedAlarm, otherLossWeight = 12, 2
 	// A limit that has held video back for longestHold is too low for the subscriber's tiles, and rises.
 	longestHold = 250 * time.Millisecond
-	// A limit doubles after burstLimitLife, and is dropped beyond maxBurst.
-	burstLimitLife = 30 * time.Second
-	maxBurst       = 64_000
+	// A limit doubles after burstLimitLifetime, and is dropped beyond maxBurst.
+	burstLimitLifetime = 30 * time.Second
+	maxBurst           = 64_000
 )
 
 // bursts notices a link that drops the ends of frames although it has no queue and capacity to spare, as a
@@ -68,7 +68,7 @@ func (b *bursts) lost(passed int64, sent, now time.Duration) {
 }
 
 func (b *bursts) relax(now time.Duration) {
-	if b.limit > 0 && now-b.limited > burstLimitLife {
+	if b.limit > 0 && now-b.limited > burstLimitLifetime {
 		b.limit, b.limited = 2*b.limit, now
 		if b.limit > maxBurst {
 			b.limit = 0

@@ -27,8 +27,8 @@ func (r record) sent(now time.Duration) time.Duration {
 const (
 	minRecords = 64
 	maxRecords = 8192
-	// feedbackPatience is how long a packet's record is worth more memory.
-	feedbackPatience = 2 * time.Second
+	// feedbackTimeout is how long a packet's record is worth more memory.
+	feedbackTimeout = 2 * time.Second
 )
 
 // history remembers the packets that feedback may still mention, and adds up their fates. Its ring
@@ -71,7 +71,7 @@ func (h *history) add(sequence uint16, size int, audio bool, now time.Duration) 
 }
 
 func (h *history) makeRoom(now time.Duration) {
-	if len(h.ring) > 0 && (h.oldest < h.unreported || len(h.ring) == maxRecords || now-h.at(h.oldest).sent(now) > feedbackPatience) {
+	if len(h.ring) > 0 && (h.oldest < h.unreported || len(h.ring) == maxRecords || now-h.at(h.oldest).sent(now) > feedbackTimeout) {
 		h.oldest++
 		h.unreported = max(h.unreported, h.oldest)
 		return

@@ -43,7 +43,7 @@ type prober struct {
 // begin starts a probe. It replaces one whose feedback never came.
 func (p *prober) begin(estimate int, backlog, now time.Duration) {
 	p.rate, p.start, p.backlog, p.answered = estimate/100*probePercent, now, backlog, false
-	p.next, p.length = now+feedbackPatience, probeLength
+	p.next, p.length = now+feedbackTimeout, probeLength
 	if estimate >= fastLink {
 		p.length = shortProbe
 	}

@@ -12,8 +12,8 @@ const (
 	// retryStep is added once more to each wait for a repair, so that a round trip that is
 	// unknown or wrong costs a dozen requests and not hundreds.
 	retryStep = 10 * time.Millisecond
-	// patience matches the history that senders keep.
-	patience = time.Second
+	// timeout matches the history that senders keep.
+	timeout = time.Second
 	// maxDue keeps a NACK within one datagram however scattered the losses are.
 	maxDue = 250
 )
@@ -95,7 +95,7 @@ func (l *Losses) GiveUp() (last uint64) {
 func (l *Losses) Due(now, rtt time.Duration, into []uint16) []uint16 {
 	kept, limit := l.holes[:0], len(into)+maxDue
 	for _, h := range l.holes {
-		if now-h.since >= patience {
+		if now-h.since >= timeout {
 			continue
 		}
 		due := h.since + reorderGrace

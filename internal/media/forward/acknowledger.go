@@ -16,7 +16,7 @@ const (
 
 	// A publisher forgets what feedback has covered, and a successor needs all of a frame that
 	// was under way. So feedback waits for the end of the frame, for this long at most.
-	framePatience = 50 * time.Millisecond
+	frameTimeout = 50 * time.Millisecond
 )
 
 // acknowledger tells a publisher when its packets arrived, which is what its bandwidth estimator goes by.
@@ -65,7 +65,7 @@ func (a *acknowledger) send() {
 // midFrame reports that some layer's newest frame has yet to end.
 func (a *acknowledger) midFrame() bool {
 	for l := range a.member.sources.running() {
-		if !l.track.audio() && !l.timeline.ended && l.origin.fetchable {
+		if !l.track.audio() && !l.timeline.ended && l.origin.retransmittable {
 			return true
 		}
 	}
@@ -73,7 +73,7 @@ func (a *acknowledger) midFrame() bool {
 }
 
 func (a *acknowledger) service(now time.Duration) {
-	due, overdue := now >= a.due(), now >= a.due()+framePatience
+	due, overdue := now >= a.due(), now >= a.due()+frameTimeout
 	if a.uncovered > 0 && (overdue || due && !a.midFrame()) {
 		a.send()
 	}

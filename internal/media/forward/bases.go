@@ -13,8 +13,8 @@ import (
 const (
 	// A slot is logged when it is maxBaseError from the prediction, and a successor goes on baseSkip beyond that.
 	maxBaseError, baseSkip = 24, 64
-	// confirmPatience is how long a slot whose index is in doubt waits for its new SSRC.
-	confirmPatience = 600 * time.Millisecond
+	// confirmTimeout is how long a slot whose index is in doubt waits for its new SSRC.
+	confirmTimeout = 600 * time.Millisecond
 )
 
 // baseLog is what the log was last told of a slot's TL0PICIDX.
@@ -70,7 +70,7 @@ func (s *slot) skipBases(crashed, now time.Duration) {
 // Video goes on under new SSRCs, of which no receiver remembers anything. A standard client is better off without that.
 func (r *Room) DoubtBases() {
 	for _, m := range r.members {
-		if m.standard() {
+		if m.isThirdParty() {
 			continue
 		}
 		news := false
@@ -82,7 +82,7 @@ func (r *Room) DoubtBases() {
 			}
 		}
 		if news {
-			r.host.Rotating(m)
+			r.host.ChangingSSRCs(m)
 		}
 	}
 }
@@ -90,7 +90,7 @@ func (r *Room) DoubtBases() {
 // awaitsConfirmation reports that a slot must send nothing yet. A viewer who is slow to confirm may have no gateway,
 // and is better off on the old SSRC, where her picture is at risk only if she loses a frame.
 func (s *slot) awaitsConfirmation(now time.Duration) bool {
-	if s.doubted && now-s.member.takenOver() < confirmPatience {
+	if s.doubted && now-s.member.takenOver() < confirmTimeout {
 		s.track.wait()
 		return true
 	}

@@ -18,7 +18,7 @@ const (
 
 // Checkpoint returns what the log should now be told, or nil. The caller must
 // propose it, and should not ask while the store is down: a proposal binds a
-// rotated slot to ceilings that then cannot be raised.
+// slot with a new SSRC to ceilings that then cannot be raised.
 func (r *Room) Checkpoint(now time.Duration) *logpb.Checkpoint {
 	// A quiet member may still have changed its subscriptions or SSRCs, but the log can wait for that.
 	r.checkpoints++

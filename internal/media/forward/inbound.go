@@ -43,9 +43,9 @@ type inbound struct {
 	// paused is what the log was told of the stream since its track was last muted.
 	paused bool
 	// parameterSets is what the log was told of those of H.264.
-	parameterSets []byte
-	opening       opening
-	fetch         fetch
+	parameterSets  []byte
+	opening        opening
+	retransmission retransmission
 	// decoder is nil until a packet has come in RED.
 	decoder *parity.Decoder
 }
@@ -118,7 +118,7 @@ func (in *inbound) review(now time.Duration) bool {
 	advanced := in.newest.index != in.logged.index
 	justStopped, resting := stopped && !in.stopped, paused || stopped
 	restChanged := paused != in.paused || justStopped || resting && advanced
-	strayed := in.woke || correction != 0 || in.newest.index >= in.logged.index+inboundStep || in.outrunsFetch()
+	strayed := in.woke || correction != 0 || in.newest.index >= in.logged.index+inboundStep || in.outrunsRetransmission()
 	described := in.labelled && bytes.Equal(sets, in.parameterSets) && opening == in.opening && !in.tally.stale()
 	if described && !restChanged && !strayed {
 		return false

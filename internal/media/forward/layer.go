@@ -18,9 +18,9 @@ const (
 	// once, as one that grew by steps would leave more in garbage than it saved.
 	fullPayload = 1280
 
-	// keyframeLife is how long a slot may start from a keyframe and what followed
+	// keyframeLifetime is how long a slot may start from a keyframe and what followed
 	// it. It outlasts the 300 ms in which a browser will not make another.
-	keyframeLife = 400 * time.Millisecond
+	keyframeLifetime = 400 * time.Millisecond
 	// A keyframe that arrived this recently is live: a playing slot may switch to it.
 	keyframeLive = 50 * time.Millisecond
 
@@ -86,7 +86,7 @@ type upstream struct {
 	forsaken uint64
 	// first is the index at which the run began, and direct that of the first packet that was not a repair, or 0.
 	first, direct uint64
-	// continued says that the run began with a fetch.
+	// continued says that the run began with a retransmission.
 	continued bool
 	// asks counts keyframe requests since the last keyframe, from askedSince.
 	asks       int
@@ -215,7 +215,7 @@ func (l *layer) keyframe(playing bool, now time.Duration) *Packet {
 		return nil
 	}
 	live := now-l.keyArrived < keyframeLive
-	recent := newest.Captured-key.Captured+now-l.heard < keyframeLife
+	recent := newest.Captured-key.Captured+now-l.heard < keyframeLifetime
 	if live || !playing && (recent || l.track.still()) {
 		return key
 	}

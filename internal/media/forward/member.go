@@ -54,22 +54,22 @@ type Member struct {
 	moved       bool
 
 	// Toward the member.
-	slots    slots
-	out      outlet
-	downlink downlink
-	pacer    pacer
-	reporter reporter
-	rotator  rotator
-	prober   prober
+	slots       slots
+	out         outlet
+	downlink    downlink
+	pacer       pacer
+	reporter    reporter
+	ssrcChanger ssrcChanger
+	prober      prober
 
 	// From the member.
-	uplink    uplink
-	sources   sources
-	fetcher   fetcher
-	acks      acknowledger
-	responder responder
-	departure departure
-	suffering suffering
+	uplink                  uplink
+	sources                 sources
+	retransmissionRequester retransmissionRequester
+	acks                    acknowledger
+	responder               responder
+	departure               departure
+	suffering               suffering
 }
 
 // Quality is how a member's transport has fared under this owner. Counts are of packets, unless named otherwise.
@@ -121,8 +121,8 @@ func (r *Room) Add(logged *logpb.Member, ciphers *index.Ciphers, path Path, now 
 			m.uplink.oldest = min(m.uplink.oldest, time.Duration(s.TimeUs)*time.Microsecond)
 		}
 	}
-	m.downlink.member, m.pacer.member, m.reporter.member, m.rotator.member = m, m, m, m
-	m.prober.member, m.sources.member, m.acks.member, m.responder.member, m.fetcher.member = m, m, m, m, m
+	m.downlink.member, m.pacer.member, m.reporter.member, m.ssrcChanger.member = m, m, m, m
+	m.prober.member, m.sources.member, m.acks.member, m.responder.member, m.retransmissionRequester.member = m, m, m, m, m
 	m.stir(now)
 	m.slots = newSlots(m, logged)
 	m.recallMappings(progress.Slots)
@@ -158,7 +158,7 @@ func (m *Member) Begin(logged *logpb.Member, now time.Duration) {
 	}
 	crashed := time.Duration(logged.Progress.CrashedUs) * time.Microsecond
 	if crashed != 0 {
-		m.fetcher.plan(crashed)
+		m.retransmissionRequester.plan(crashed)
 		m.expectResume(slots, now)
 	}
 	for i, from := range slots {
@@ -168,10 +168,10 @@ func (m *Member) Begin(logged *logpb.Member, now time.Duration) {
 			s.skipBases(crashed, now)
 		}
 		if s.indexes.SSRC() != from.Ssrc && i != index.ControlSlot {
-			m.room.counts.Rotations++
+			m.room.counts.SSRCChanges++
 			s.unshown = 0
 			// A nomination can reach the client long before the route that names the new SSRC.
-			s.unexpected = !m.standard() //mutant:roll-awaits-confirm
+			s.unexpected = !m.isThirdParty() //mutant:roll-awaits-confirm
 		}
 	}
 }
@@ -217,8 +217,8 @@ func (m *Member) Subscribe(sub *signalpb.Subscription) {
 	m.downlink.reallocate()
 }
 
-// standard reports that the client is not one of ours, and knows only WebRTC's own rules.
-func (m *Member) standard() bool { return m.transport.Unsignalled || m.transport.GatewayDtls }
+// isThirdParty reports that the client is not one of ours, and knows only WebRTC's own rules.
+func (m *Member) isThirdParty() bool { return m.transport.Unsignalled || m.transport.GatewayDtls }
 
 // RelayedFrom returns what NoteRelayedFrom last had, under this owner or an earlier one.
 func (m *Member) RelayedFrom() []byte { return m.relayedFrom }
@@ -226,7 +226,7 @@ func (m *Member) RelayedFrom() []byte { return m.relayedFrom }
 // NoteRelayedFrom takes the client's address as a relay sees it. The log keeps that of a standard client,
 // which may send no ICE checks, and could otherwise not be found once its owner and the relays had all been lost.
 func (m *Member) NoteRelayedFrom(address []byte) {
-	if m.standard() && !bytes.Equal(address, m.relayedFrom) {
+	if m.isThirdParty() && !bytes.Equal(address, m.relayedFrom) {
 		m.relayedFrom, m.moved = address, true
 	}
 }
@@ -301,13 +301,13 @@ func (m *Member) service(now time.Duration) {
 	if !m.live {
 		return
 	}
-	m.fetcher.service(now)
+	m.retransmissionRequester.service(now)
 	m.uplink.repair(now)
 	m.downlink.service(now)
 	m.pacer.service(now)
 	m.acks.service(now)
 	m.reporter.service(now)
-	m.rotator.service(now) //mutant:rotate-spent
+	m.ssrcChanger.service(now) //mutant:rotate-spent
 }
 
 func (m *Member) stir(now time.Duration) { m.active, m.room.active = now, now }

@@ -59,8 +59,8 @@ func (in *inbound) wake(timestamp uint32, now time.Duration) bool {
 		in.redate(timestamp, now)
 		return true
 	}
-	in.fetchNothing(now)
-	if left > refusalPatience { // New keys would take longer than the rest.
+	in.noRetransmission(now)
+	if left > refusalTimeout { // New keys would take longer than the rest.
 		in.refuse(timestamp, now)
 	}
 	return false
@@ -73,17 +73,17 @@ func (in *inbound) onlySeemsOld(index uint64, timestamp uint32, payload []byte, 
 
 // redate dates a stream whose clock stood by its first new packet.
 func (in *inbound) redate(timestamp uint32, now time.Duration) {
-	in.fetchNothing(now)
+	in.noRetransmission(now)
 	in.logged.at = now - in.layer.track.rate.between(in.logged.timestamp, timestamp)
 	in.unproven, in.woke, in.layer.clock = false, true, clock{}
 }
 
-// fetchNothing is for a stream whose clock stood, since what it missed cannot be dated.
-func (in *inbound) fetchNothing(now time.Duration) {
+// noRetransmission is for a stream whose clock stood, since what it missed cannot be dated.
+func (in *inbound) noRetransmission(now time.Duration) {
 	if !in.layer.track.audio() {
-		in.layer.forgoFetch(now)
+		in.layer.forgoRetransmission(now)
 	}
-	in.fetch = fetch{}
+	in.retransmission = retransmission{}
 }
 
 // staysSilent reports that the log should hear that a stopped stream still rests. That costs an entry, so it leaves out what rests
@@ -94,5 +94,5 @@ func (in *inbound) staysSilent(now time.Duration) bool {
 	}
 	t := in.layer.track
 	silentUnmuted := !t.muted && now-t.heard > inboundSilence
-	return t.publisher.transport.Unsignalled || t.publisher.standard() && silentUnmuted
+	return t.publisher.transport.Unsignalled || t.publisher.isThirdParty() && silentUnmuted
 }

@@ -14,14 +14,14 @@ const (
 	replayedFrames = 10 * time.Second
 	// A slot is logged once it is spareFrames beyond that rate, which leaves the rest of those for the wait.
 	spareFrames = 300
-	// One that stays so for this long cannot be logged, and rotates.
-	outrunPatience = time.Second
+	// One that stays so for this long cannot be logged, and changes SSRC.
+	outrunTimeout = time.Second
 )
 
 // pictureLog is what a successor may know of a slot's picture ids, from which it skips by the time since.
 type pictureLog struct {
 	proposed, committed pictureMark
-	// unlogged says that the slot has rotated since, so no successor would go on with its ids.
+	// unlogged says that the slot has changed SSRC since, so no successor would go on with its ids.
 	unlogged bool
 	// outrunSince is when the slot was first found to be too far ahead, or 0.
 	outrunSince time.Duration
@@ -56,7 +56,7 @@ func (s *slot) outrunsLog(now time.Duration) bool {
 	} else if p.outrunSince == 0 {
 		p.outrunSince = now
 	}
-	return p.outrunSince != 0 && now-p.outrunSince >= outrunPatience
+	return p.outrunSince != 0 && now-p.outrunSince >= outrunTimeout
 }
 
 // framesAhead counts from whichever mark is worse for a successor to read.
@@ -74,7 +74,7 @@ func (s *slot) skipCovers(l *layer, now time.Duration) bool {
 }
 
 // skipPictures moves the picture id past any that earlier owners may have used. Skips that no
-// packet shows add up, so the slot rotates before the 15-bit id would seem to go back.
+// packet shows add up, so the slot changes SSRC before the 15-bit id would seem to go back.
 func (s *slot) skipPictures(from *logpb.Slot, now time.Duration) {
 	// No more frames were sent than indexes, nor than the time since allowed.
 	since := max(now-pictureMarkOf(from).at, 0) + replayedFrames
@@ -88,9 +88,9 @@ func (s *slot) skipPictures(from *logpb.Slot, now time.Duration) {
 	if used := s.track != nil || from.Picture != from.Unshown; used {
 		unshown = uint64(from.Unshown) + max(frames, indexes/2)
 	}
-	// A viewer that cannot follow a rotation is better off without one, as most decoders start afresh at a keyframe.
+	// A viewer that cannot follow an SSRC change is better off without one, as most decoders start afresh at a keyframe.
 	if unshown >= codec.PictureMask/2 && s.indexes.SSRC() == from.Ssrc && !s.member.transport.Unsignalled {
-		s.indexes.Rotate()
+		s.indexes.ChangeSSRC()
 	}
 	s.picture, s.unshown, s.loggedUnshown = uint16(from.Picture)+uint16(frames), uint16(unshown), from.Unshown > 0
 	// A further successor would skip from the same entry, and get only as far as this and the time since.

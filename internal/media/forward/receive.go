@@ -118,13 +118,13 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 	}
 	first := !in.indexes.Locked()
 	in.indexes.Accept(at)
-	if first && m.standard() {
+	if first && m.isThirdParty() {
 		in.tally.first = cmp.Or(in.tally.first, at, 1)
 	}
 	in.tally.came++
 	m.Hear(now)
 	u.began = cmp.Or(u.began, now)
-	m.fetcher.heard(now)
+	m.retransmissionRequester.heard(now)
 	if sequence, ok := u.sequenceOf(header); ok {
 		// An old packet's number may seem to lie ahead, so only a timely one starts the span.
 		if u.sequences.first != 0 {
@@ -137,7 +137,7 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 	if in.layer == nil {
 		m.sources.readLabels(in, header)
 	}
-	if first && u.inherited && !in.rtx && in.fetch.since == 0 {
+	if first && u.inherited && !in.rtx && in.retransmission.since == 0 {
 		in.indexes.CloseHoles()
 	}
 	in.sight(at, header.Timestamp, len(payload) > 0, now)
@@ -171,7 +171,7 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 	}
 	if level := extension(header, m.transport.AudioLevelExtension); len(level) > 0 {
 		p.Level = level[0] & silentLevel
-	} else if l.track.audio() && (m.transport.AudioLevelExtension == 0 || m.standard()) {
+	} else if l.track.audio() && (m.transport.AudioLevelExtension == 0 || m.isThirdParty()) {
 		p.Level = guessLevel(payload)
 	}
 	if t := m.transport; l.track.audio() && t.RedPayloadType != 0 && uint32(header.PayloadType) == t.RedPayloadType {
@@ -262,7 +262,7 @@ func (l *layer) arrived(in *inbound, p *Packet, now time.Duration) {
 // startsSound reports whether a run of audio can begin at p. Padding has no time of its own, by which a slot could stamp what follows.
 // Sound that was overtaken may be from before an unmute, or have been recovered then.
 func (in *inbound) startsSound(p *Packet, now time.Duration) bool {
-	overtaken := p.Index < indexBase+in.indexes.Highest() && (!in.fetching(now) || in.fetch.continued)
+	overtaken := p.Index < indexBase+in.indexes.Highest() && (!in.retransmitting(now) || in.retransmission.continued)
 	return len(p.Payload) > 0 && !overtaken
 }
 
@@ -280,10 +280,10 @@ func (l *layer) retransmitted(p *Packet, now time.Duration) {
 func (l *layer) repaired(sequence uint16, p *Packet, now time.Duration) {
 	p.Index, p.resent = index.Extend(l.next, sequence), true
 	switch t := l.track; {
-	case l.in != nil && l.in.fetching(now) && (l.continued || !l.in.fetch.continued):
-		l.takeFetched(sequence, p, now)
+	case l.in != nil && l.in.retransmitting(now) && (l.continued || !l.in.retransmission.continued):
+		l.takeRetransmitted(sequence, p, now)
 	case l.next == 0 || p.Index+l.reach < l.first || l.at(p.Index) != nil:
-	case p.Index > l.next || p.Index == l.next && l.tailPatience(now) == 0:
+	case p.Index > l.next || p.Index == l.next && l.tailTimeout(now) == 0:
 	case p.Index < l.first && l.clock.captured(p.Timestamp+l.timeline.shift.timestamp, t.rate, false, now) < t.room.started:
 		// It went to an earlier owner, where it may have been muted, or shown long ago.
 		l.losses.Observe(p.Index, now)
@@ -303,8 +303,8 @@ func (l *layer) admit(p *Packet, now time.Duration) {
 	p.Track, p.Codec, p.Layer, p.Run = t.info.Id, l.format.Codec, l.number, l.run
 	p.Payload = l.format.Normalize(t.room.scratch.widened[:0], p.Payload)
 	l.noteBFrame(p)
-	p.fetched = l.continued && l.wentElsewhere(p, now)
-	p.played = p.fetched || l.key == 0 && !t.audio() && l.predatesTurn(p, now) //mutant:entry-is-news
+	p.retransmitted = l.continued && l.wentElsewhere(p, now)
+	p.played = p.retransmitted || l.key == 0 && !t.audio() && l.predatesTurn(p, now) //mutant:entry-is-news
 	p.info = l.format.Inspect(p.Payload)
 	if !l.order(p, now) {
 		return

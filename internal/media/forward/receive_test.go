@@ -95,7 +95,7 @@ func (b *bench) handOff(cause logpb.Claim_Cause) {
 		b.members = append(b.members, m)
 		if cause != logpb.Claim_CAUSE_DRAINED {
 			m.Begin(logged, b.now)
-			m.Confirm(m.RolledSSRCs())
+			m.Confirm(m.ChangedSSRCs())
 			m.Hear(b.now)
 		}
 	}
@@ -126,7 +126,7 @@ func (b *bench) Share(p *Packet) {
 }
 
 func (*bench) Ask(uint32, int, bool)                       {}
-func (*bench) Rotating(*Member)                            {}
+func (*bench) ChangingSSRCs(*Member)                       {}
 func (*bench) Talking([speaker.TalkerSlots]uint32, uint32) {}
 func (b *bench) Buffer() []byte                            { return b.buffer[:0] }
 

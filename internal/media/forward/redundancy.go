@@ -96,7 +96,7 @@ func (m *Member) takesRED(t *track) bool {
 
 // dropsCopies reports that the member's jitter buffer sorts by timestamp, and drops a frame that it has had.
 // A standard player that takes no redundancy may have none, and play both copies.
-func (m *Member) dropsCopies() bool { return !m.standard() || m.transport.RedPayloadType != 0 }
+func (m *Member) dropsCopies() bool { return !m.isThirdParty() || m.transport.RedPayloadType != 0 }
 
 // echo stands in for redundancy toward a listener that cannot take it, as Firefox cannot. The
 // frame before p goes again just ahead of it, under an index of its own and its old timestamp.

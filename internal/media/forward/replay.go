@@ -16,12 +16,12 @@ import (
 const (
 	// The log is put right at once if a packet comes this much sooner than it predicts.
 	maxEarly = 10 * time.Millisecond
-	// It is put right if all come maxLate after that for latePatience, or at once if they come farLate after it.
+	// It is put right if all come maxLate after that for lateTimeout, or at once if they come farLate after it.
 	maxLate, farLate = 30 * time.Millisecond, 200 * time.Millisecond
-	latePatience     = 3 * time.Second
+	lateTimeout      = 3 * time.Second
 
 	// A stream that has been refused for this long may be live, with timestamps that broke unlogged.
-	refusalPatience = 500 * time.Millisecond
+	refusalTimeout = 500 * time.Millisecond
 )
 
 // replayGuard is a stream's state from a crash until one of its packets is shown to be new.
@@ -39,14 +39,14 @@ type refusals struct{ since, at time.Duration }
 
 func (r *refusals) add(connected, now time.Duration) {
 	// What came right after the takeover may have been on its way to the old owner.
-	if now-r.at > refusalPatience && r.at-connected < refusalPatience {
+	if now-r.at > refusalTimeout && r.at-connected < refusalTimeout {
 		r.since = now
 	}
 	r.at = now
 }
 
 func (r *refusals) persist(now time.Duration) bool {
-	return r.at-r.since >= refusalPatience && now-r.at <= 2*refusalPatience
+	return r.at-r.since >= refusalTimeout && now-r.at <= 2*refusalTimeout
 }
 
 // replayed judges an authentic packet that no replay window covers. in is nil for an unknown stream.
@@ -59,8 +59,8 @@ func (u *uplink) replayed(in *inbound, header *rtp.Header, index uint64, payload
 		return u.precedes(header, now) || !in.wake(header.Timestamp, now)
 	}
 	// What was asked for is no replay. Audio is sent again as it was, so its replay window has kept holes for that.
-	if in != nil && index < in.fetch.to && in.layer != nil && in.lateBy(header.Timestamp, u.member.room.started+maxEarly) >= 0 {
-		if asked := in.mayFetch(header.Timestamp, now); asked || index < in.indexes.Highest() {
+	if in != nil && index < in.retransmission.to && in.layer != nil && in.lateBy(header.Timestamp, u.member.room.started+maxEarly) >= 0 {
+		if asked := in.mayRequestRetransmission(header.Timestamp, now); asked || index < in.indexes.Highest() {
 			return !asked
 		}
 	}
@@ -132,7 +132,7 @@ func (in *inbound) refuse(timestamp uint32, now time.Duration) {
 	}
 	in.refused = timestamp
 	if t.screen() {
-		in.layer.forgoFetch(now)
+		in.layer.forgoRetransmission(now)
 	}
 }
 
@@ -203,7 +203,7 @@ func (in *inbound) correction(now time.Duration) time.Duration {
 	}
 	late := in.lateBy(q.timestamp, q.at)
 	farOff := late < -maxEarly || late > farLate
-	lateForLong := late > maxLate && now-in.punctual > latePatience
+	lateForLong := late > maxLate && now-in.punctual > lateTimeout
 	if farOff || lateForLong || !in.labelled {
 		in.punctual = now
 		return late

@@ -60,7 +60,7 @@ func (r *reporter) service(now time.Duration) {
 // with nothing in it, since it also tells a client without media that its worker is alive.
 func (r *reporter) send(now time.Duration) {
 	m := r.member
-	alone := m.standard() && r.sendAlone(now)
+	alone := m.isThirdParty() && r.sendAlone(now)
 	if m.quiet(now) {
 		m.out.sendControl(feedback.AppendReceiverReport(m.out.path.Buffer(), 0, nil))
 		return

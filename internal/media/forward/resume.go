@@ -18,7 +18,7 @@ const (
 	// resumeSpan is how long resumed media is marked. A client that cannot play it has asked for a keyframe by then.
 	resumeSpan = 3 * time.Second
 
-	// A resumed video slot keeps this many indexes before its first packet, for those that are fetched later.
+	// A resumed video slot keeps this many indexes before its first packet, for those that are retransmitted later.
 	headroom = 256
 	// libwebrtc keeps packets by their sequence number modulo packetBuffer, and drops them all if two collide.
 	// So a resumed slot keeps clear of the frame that the failed worker left unfinished.
@@ -27,7 +27,7 @@ const (
 	// Parity shifts a slot's sequence numbers all the time. The clearance allows for sequenceSlack of that, unlogged.
 	sequenceSlack = 64
 	// A talker's mapping is logged once it has lasted this long for each member, since each has its own.
-	mappingPatience = 20 * time.Millisecond
+	mappingTimeout = 20 * time.Millisecond
 	// A logged offset that would stamp sound this much before its capture is from an earlier turn.
 	staleSkew = 60 * time.Millisecond
 )
@@ -67,7 +67,7 @@ func (s *slot) mappingNow(now time.Duration) mapping {
 	switch {
 	case g == nil && (s.rate == audioRate || s.pending):
 		return s.mapping
-	case g == nil || !m.resumes || !g.layer.origin.fetchable:
+	case g == nil || !m.resumes || !g.layer.origin.retransmittable:
 		return mapping{}
 	}
 	l := g.layer
@@ -97,7 +97,7 @@ func (s *slot) mappingIsStale(now time.Duration) bool {
 	}
 	g := s.playing()
 	return s.rate == videoRate || s.mapping.track == 0 ||
-		audioRate.between(g.origin, g.layer.frame) >= time.Duration(len(s.member.room.members))*mappingPatience
+		audioRate.between(g.origin, g.layer.frame) >= time.Duration(len(s.member.room.members))*mappingTimeout
 }
 
 func (s *slot) proposeMapping(now time.Duration) *logpb.Mapping {
@@ -129,7 +129,7 @@ func (m *Member) forgetMappings() {
 	}
 }
 
-// expectResume readies the slots after a crash, if the member could receive all that may be fetched.
+// expectResume readies the slots after a crash, if the member could receive all that may be retransmitted.
 func (m *Member) expectResume(logged []*logpb.Slot, now time.Duration) {
 	if slices.ContainsFunc(m.slots.tiles, func(s *slot) bool { return s.mapping.lossy }) {
 		m.downlink.lossiness.until = now + lossMemory
@@ -172,7 +172,7 @@ func (s *slot) resumeVideo(now time.Duration) (waits bool) {
 	t, m, from := s.track, s.member, s.mapping
 	l := t.layers[min(int(from.layer), len(t.layers)-1)]
 	absent := l.next == 0 && t.heard != 0 && now-t.since > 2*layerGrace
-	tooLate := now-m.room.started >= t.fetchSpan() || absent
+	tooLate := now-m.room.started >= t.retransmissionSpan() || absent
 	startedAfresh := l.next != 0 && !l.origin.continued || l.key != 0
 	unfit := !s.plays(l) || m.downlink.tight() || (quality{l.number, allTemporal}).above(s.cap)
 	if tooLate || startedAfresh || unfit {
@@ -269,7 +269,7 @@ func (g *segment) tag(m *Member, p *Packet) (tag media.Tag) {
 	switch {
 	case !m.resumes && m.transport.TrackTags:
 		return media.TrackTag(p.Track)
-	case !m.resumes || !l.origin.fetchable:
+	case !m.resumes || !l.origin.retransmittable:
 		return 0
 	case l.track.rate == audioRate:
 		tag = media.AudioTag(g.offset + l.origin.shift.timestamp)

@@ -11,8 +11,8 @@ import (
 // seems older than it is, and plays ahead of its picture until the next sender report, which Chromium sends only every 5 s or so.
 // From here that looks like a longer delay. Only a report can tell the two apart, so one is asked for (RFC 6051, section 3.2).
 const (
-	// Sound has slipped if it has been slipDelay later than usual for slipPatience, which a burst of held packets is not.
-	slipDelay, slipPatience = 80 * time.Millisecond, 200 * time.Millisecond
+	// Sound has slipped if it has been slipDelay later than usual for slipTimeout, which a burst of held packets is not.
+	slipDelay, slipTimeout = 80 * time.Millisecond, 200 * time.Millisecond
 	// resyncGap is the least time between two requests.
 	resyncGap = 2 * time.Second
 )
@@ -36,7 +36,7 @@ func (r *resync) due(delay, now time.Duration) bool {
 	if delay < r.usual+slipDelay {
 		r.lateSince = 0
 	}
-	slipped := r.lateSince != 0 && now-r.lateSince >= slipPatience
+	slipped := r.lateSince != 0 && now-r.lateSince >= slipTimeout
 	if !slipped || r.awaiting || now-r.asked < resyncGap {
 		return false
 	}

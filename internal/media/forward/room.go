@@ -69,8 +69,8 @@ type Host interface {
 	Share(p *Packet)
 	// Ask passes a wish for a keyframe to the other Rooms' Asked.
 	Ask(track uint32, layer int, urgent bool)
-	// Rotating says that a member must be told of new SSRCs, and Confirm them.
-	Rotating(m *Member)
+	// ChangingSSRCs says that a member must be told of new SSRCs, and Confirm them.
+	ChangingSSRCs(m *Member)
 	// Talking says that the talkers, or the loudest of them, have changed.
 	Talking(tracks [speaker.TalkerSlots]uint32, loudest uint32)
 }
@@ -81,11 +81,11 @@ type Counts struct {
 	Overloads int
 
 	Received, Rejected, Sent, Retransmitted int
-	KeyframeRequests, Rotations             int
+	KeyframeRequests, SSRCChanges           int
 	// Throttled are authentic packets that were over their sender's limits.
 	Throttled int
-	// Fetched packets had been sent to a failed worker, and Resumed slots went on from where it stopped.
-	Fetched, Resumed int
+	// FromFailover packets had been sent to a failed worker, and Resumed slots went on from where it stopped.
+	FromFailover, Resumed int
 }
 
 // NewRoom returns an empty Room.

@@ -13,8 +13,8 @@ const (
 	// A request this soon after a keyframe was sent, beyond the round trip, crossed it.
 	refreshCrossing = 100 * time.Millisecond
 
-	// RoundTripLife is how long a measured round trip holds. A listener's reports may be 7.5 s apart.
-	RoundTripLife = 10 * time.Second
+	// RoundTripLifetime is how long a measured round trip holds. A listener's reports may be 7.5 s apart.
+	RoundTripLifetime = 10 * time.Second
 
 	// ntpCreep lets the estimate of a member's clock rise, as clocks drift.
 	ntpCreep = 200 * time.Microsecond
@@ -112,7 +112,7 @@ func (s *slot) acknowledge(ssrc uint32, highest uint16) {
 func (m *Member) noteRoundTrip(sample, now time.Duration) {
 	q := &m.quality
 	m.downlink.noteDistance(sample)
-	if now-q.RoundTripAt > RoundTripLife {
+	if now-q.RoundTripAt > RoundTripLifetime {
 		q.RoundTrip = sample
 	}
 	q.RoundTrip, q.RoundTripAt = q.RoundTrip+(sample-q.RoundTrip)/4, now

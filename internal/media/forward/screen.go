@@ -29,8 +29,8 @@ const (
 
 func (t *track) screen() bool { return t.info.Source == signalpb.Source_SOURCE_SCREEN }
 
-// fetchSpan is how long after a crash a track's first packet may come, for slots to resume at it. A screen's frames can be seconds apart.
-func (t *track) fetchSpan() time.Duration {
+// retransmissionSpan is how long after a crash a track's first packet may come, for slots to resume at it. A screen's frames can be seconds apart.
+func (t *track) retransmissionSpan() time.Duration {
 	if t.screen() {
 		return resumeSpan - eagerSpan/2
 	}
@@ -85,9 +85,9 @@ func (s *slot) repeatTail(now time.Duration) {
 	}
 }
 
-// tailPatience returns how long a local screen may be silent before its next packet is asked for, or 0 if none is taken to be missing.
+// tailTimeout returns how long a local screen may be silent before its next packet is asked for, or 0 if none is taken to be missing.
 // It may have lost the end of a frame. If it loses packets at all, it may also have lost a small frame whole.
-func (l *layer) tailPatience(now time.Duration) time.Duration {
+func (l *layer) tailTimeout(now time.Duration) time.Duration {
 	switch silence := now - l.heard; {
 	case !l.track.screen() || l.next == 0 || l.timeline.index+1 != l.next:
 	case !l.timeline.ended && silence < eagerSpan:
@@ -100,12 +100,12 @@ func (l *layer) tailPatience(now time.Duration) time.Duration {
 
 // askForTail asks for the packet after the newest, once a screen has fallen silent. No later one may come to show the hole.
 func (l *layer) askForTail(now time.Duration) {
-	m, patience := l.track.publisher, l.tailPatience(now)
-	if patience == 0 || !l.resendsSafely() {
+	m, timeout := l.track.publisher, l.tailTimeout(now)
+	if timeout == 0 || !l.resendsSafely() {
 		return
 	}
-	again := max(m.roundTrip+pacerPause, patience)
-	if due := max(l.heard+patience, l.tailAsked+again); now < due {
+	again := max(m.roundTrip+pacerPause, timeout)
+	if due := max(l.heard+timeout, l.tailAsked+again); now < due {
 		m.wake(due)
 		return
 	}

@@ -44,7 +44,7 @@ func (r *Room) SetSwamped(swamped bool) { r.swamped = swamped }
 // limit, but those add up: a socket, an inbox, a backlog, and in a drain the old owner's too. A screen's old frames may be all that it has.
 func (t *track) heldUp(p *Packet, now time.Duration) bool {
 	const oldest = 750 * time.Millisecond
-	return t.room.swamped && !t.screen() && !p.fetched && now-p.Captured > oldest
+	return t.room.swamped && !t.screen() && !p.retransmitted && now-p.Captured > oldest
 }
 
 // NextShed returns the first step after some that would take away any video.

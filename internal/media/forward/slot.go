@@ -70,7 +70,7 @@ type slot struct {
 	protection *protection
 
 	refresh
-	rotating
+	changingSSRC
 	resumption
 
 	// jumpShown says that showJump has sent padding.
@@ -124,7 +124,7 @@ func (s *slot) playing() *segment {
 // if it should and can.
 func (s *slot) pump(now time.Duration) {
 	t, m := s.track, s.member
-	// Just after a takeover, a keyframe is fetched for those still on their way.
+	// Just after a takeover, a keyframe is requested for those still on their way.
 	ready, awaited := m.live && !s.awaitsConfirmation(now), now-m.room.started < time.Second
 	switchedOff := t.muted || s.cap == noQuality
 	if switchedOff || !ready && !awaited || s.indexes.Media().Spent() {
@@ -218,7 +218,7 @@ func (s *slot) play(l *layer, p *Packet, now time.Duration) {
 	}
 	s.resumeAudio(l, p, now)
 	if g := s.playing(); g == nil || g.layer != l || p.Index > s.seen+maxAudioHole {
-		if p.Index+1 < l.next || p.fetched { //mutant:fetched-only-if-resumed
+		if p.Index+1 < l.next || p.retransmitted { //mutant:fetched-only-if-resumed
 			return
 		}
 		s.stop()

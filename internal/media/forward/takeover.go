@@ -29,7 +29,7 @@ func (pr *prober) start(now time.Duration) {
 		s.timestamp, s.stamped = s.rate.ticks(now+s.loggedLead+leadStep+clockMargin), now
 	}
 	m.out.sendControl(feedback.AppendReceiverReport(m.out.path.Buffer(), 0, nil))
-	m.fetcher.start(now)
+	m.retransmissionRequester.start(now)
 	// An old owner that still runs may have another talker in a slot, with later timestamps than this owner's first.
 	for number := range speaker.TalkerSlots {
 		m.slots.talker(number).showJump(false, now) //mutant:probe-talkers

@@ -31,7 +31,7 @@ type tally struct {
 // noteReport takes a report that was made at some time of the sender's, after so many packets.
 func (in *inbound) noteReport(made time.Duration, packets uint32, now time.Duration) {
 	t := &in.tally
-	if in.layer == nil || in.rtx || !in.layer.track.publisher.standard() {
+	if in.layer == nil || in.rtx || !in.layer.track.publisher.isThirdParty() {
 		return
 	}
 	margin := farLate + (now-in.logged.at)/wallClockDrift

@@ -45,10 +45,10 @@ type Packet struct {
 	duration uint16
 	// given says that a drain's successor has been sent it.
 	given bool
-	// fetched says that it was first sent to an earlier owner. Only a resumed slot takes it.
+	// retransmitted says that it was first sent to an earlier owner. Only a resumed slot takes it.
 	// resent says that it came over RTX, and played that an earlier owner may have shown its instant, so that no slot starts at it.
-	fetched, resent, played bool
-	origin                  origin
+	retransmitted, resent, played bool
+	origin                        origin
 	// parity says that its index went to the publisher's parity, so that it takes none of a viewer's.
 	parity bool
 	// parameterSets is a payload that must go ahead of this H.264 keyframe, for a viewer that starts here.

@@ -41,7 +41,7 @@ type Claim struct {
 	Rank uint32
 	// Proof shows that earlier owners were replaced after a crash. It goes with each nomination until one is answered.
 	Proof []byte
-	// SSRCs go with it, if any slot has rolled.
+	// SSRCs go with it, if any slot has changed SSRC.
 	SSRCs []uint32
 }
 

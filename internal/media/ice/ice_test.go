@@ -157,7 +157,7 @@ func (b *bench) expectPath(want Path) {
 	}
 }
 
-func TestCredentialsOutlastOwnersAndARotation(t *testing.T) {
+func TestCredentialsOutlastOwnersAndAKeyRotation(t *testing.T) {
 	var m Message
 	if !m.Parse(checkOf(ada, 7<<32|5, 3, direct, stun.AttrICEControlled)) || m.ID != ada || m.Epoch != 7<<32|5 {
 		t.Fatalf("read the transport %x and the epoch %x", m.ID, m.Epoch)

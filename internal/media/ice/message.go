@@ -15,7 +15,7 @@ const (
 	AttrSuccession stun.AttrType = 0xc0e5
 	// AttrEpoch holds the epoch of the owner that nominates.
 	AttrEpoch stun.AttrType = 0xc0e6
-	// AttrSSRCs holds the SSRC of each slot, if any has rolled at a crash. A client confirms them by copying it to its answer,
+	// AttrSSRCs holds the SSRC of each slot, if any has changed SSRC at a crash. A client confirms them by copying it to its answer,
 	// and those of a posted route by putting them in a check.
 	AttrSSRCs stun.AttrType = 0xc0e7
 	// AttrDetour asks a standby to pass a client's check, and what follows it, to the owner of an epoch.

@@ -47,7 +47,7 @@ const (
 
 // DefaultSettings returns the block sizes for a new room. The video block is
 // about a minute of HD. With its guard it fits twice into reach, so two
-// takeovers in a row that deliver nothing need no rotate.
+// takeovers in a row that deliver nothing need no SSRC change.
 func DefaultSettings() *logpb.Settings {
 	return &logpb.Settings{
 		AudioBlock: 4096,
@@ -92,7 +92,7 @@ func blocksOf(slot *logpb.Slot) [kinds]**logpb.Block {
 // InitialSSRC is a slot's SSRC under new keys.
 func InitialSSRC(number int) uint32 { return firstSSRC + 2*uint32(number) }
 
-// Scarce reports that an SSRC is among the last of its range, which leaves about one for each slot that must rotate.
+// Scarce reports that an SSRC is among the last of its range, which leaves about one for each slot that must change SSRC.
 func Scarce(ssrc uint32) bool { return ssrc%ssrcsPerEpoch >= ssrcsPerEpoch-ssrcsPerEpoch/16 }
 
 // Initial returns the slots that new keys start with.
@@ -112,7 +112,7 @@ func Initial(settings *logpb.Settings, videoSlots uint32, timeUs int64) []*logpb
 }
 
 // Grow adds slots to keys that are in use, until they have as many as Initial would give. A new slot has no SSRC and no blocks.
-// Each owner that finds it so rotates it, which takes an SSRC from that owner's own range.
+// Each owner that finds it so changes its SSRC, which takes an SSRC from that owner's own range.
 func Grow(progress *logpb.Progress, slots uint32) {
 	for number := uint32(len(progress.Slots)); number < FirstVideo+slots; number++ {
 		progress.Slots = append(progress.Slots, &logpb.Slot{Number: number})

@@ -236,9 +236,9 @@ func (h *history) flow(t *rapid.T) {
 	}
 }
 
-func (h *history) rotate(t *rapid.T) {
+func (h *history) changeSSRC(t *rapid.T) {
 	_, _, slot := h.draw(t)
-	slot.Rotate()
+	slot.ChangeSSRC()
 }
 
 func (h *history) crash(*rapid.T) {
@@ -271,7 +271,7 @@ func checkHistories(t *testing.T, receiver func(*Keys) stock) {
 		h := newHistory(t, receiver)
 		actions := map[string]func(*rapid.T){
 			"send": h.send, "send again": h.send, "send RTCP": h.sendRTCP, "report": h.report, "flow": h.flow,
-			"propose": h.propose, "commit": h.commit, "hear": h.hear, "roll": h.rotate, "crash": h.crash, "drain": h.drain,
+			"propose": h.propose, "commit": h.commit, "hear": h.hear, "roll": h.changeSSRC, "crash": h.crash, "drain": h.drain,
 		}
 		for range 4 {
 			t.Repeat(actions)

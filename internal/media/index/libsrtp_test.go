@@ -68,7 +68,7 @@ func TestLibsrtpSealsTheSameBytes(t *testing.T) {
 		settings.FirstIndex = 1 // Where libsrtp starts SRTCP.
 		sender, _ := begun(keys, settings)
 		slot, receiver, source := sender.Slot(FirstVideo), NewReceiver(keys.Derive()), Source{}
-		slot.Rotate()
+		slot.ChangeSSRC()
 		control := sender.Slot(ControlSlot)
 		for _, step := range rapid.SliceOfN(rapid.SampledFrom([]uint64{0, 1, 20_000, reach - 2}), 8, 30).Draw(t, "steps") {
 			index, plain := slot.Media().Next()+step, drawRTP(t)

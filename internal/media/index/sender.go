@@ -26,9 +26,9 @@ type Slot struct {
 	sender *Sender
 	number uint32
 	ssrc   uint32
-	// reserved is the SSRC to rotate to, if it is above ssrc.
+	// reserved is the SSRC to change to, if it is above ssrc.
 	reserved uint32
-	// unlogged marks a rotated SSRC for which no ceiling has been proposed. No
+	// unlogged marks a changed SSRC for which no ceiling has been proposed. No
 	// successor will touch it, so its whole index space is this owner's.
 	unlogged bool
 	// frozen marks an SSRC whose ceilings never rise again.
@@ -67,7 +67,7 @@ func rangeOf(claims uint32) (first, end uint64) {
 }
 
 // Vouched takes the count of claims that this owner's own entry has committed, by a Skip. No claim
-// brings the first range of a run, so that is this owner's. Its successors need not rotate the slots that have moved there.
+// brings the first range of a run, so that is this owner's. Its successors need not change the SSRCs of the slots that have moved there.
 func (s *Sender) Vouched(claims uint32) {
 	if first, end := rangeOf(claims); first >= s.freshEnd && claims < ranges {
 		s.fresh, s.freshEnd = first, end
@@ -78,7 +78,7 @@ func (s *Sender) Vouched(claims uint32) {
 func (s *Sender) Grow(more int) {
 	s.add(make([]*logpb.Slot, more))
 	for _, slot := range s.slots[len(s.slots)-more:] {
-		slot.Rotate()
+		slot.ChangeSSRC()
 	}
 }
 
@@ -100,7 +100,7 @@ func (s *Sender) add(logged []*logpb.Slot) {
 
 // Begin starts every stream at its floor. That is right under new keys and
 // after a crash claim, once per epoch. A slot whose jump would be too long for
-// the receiver rotates instead. So does one from before a Skip, whose next block a lost claim may have had.
+// the receiver changes SSRC instead. So does one from before a Skip, whose next block a lost claim may have had.
 func (s *Sender) Begin(logged []*logpb.Slot) {
 	first := s.fresh
 	for i, slot := range s.slots {
@@ -108,16 +108,16 @@ func (s *Sender) Begin(logged []*logpb.Slot) {
 			slot.streams[k].window = startingAt((*block).GetFloor())
 		}
 		if slot.Low() || slot.skippedBy(first) { //mutant:rotate-after-skip
-			slot.Rotate()
+			slot.ChangeSSRC()
 		}
 	}
 }
 
-// FixSSRCs says that the receiver cannot follow a rotation. Its streams then go on beyond the reach of its
+// FixSSRCs says that the receiver cannot follow an SSRC change. Its streams then go on beyond the reach of its
 // reports, since it has most likely had packets that the log never heard of. Call it before Begin.
 func (s *Sender) FixSSRCs() { s.fixed = true }
 
-// Freeze keeps every slot below the ceilings that it has now, so that it rotates when it has
+// Freeze keeps every slot below the ceilings that it has now, so that it changes SSRC when it has
 // used them up. That is for a log which may have lost a claim: what lies above was then a successor's.
 func (s *Sender) Freeze() {
 	for i := range s.slots {
@@ -164,7 +164,7 @@ func (s *Slot) Disable() { s.unused = true }
 // Frozen reports that no commit will raise the ceilings of the slot's SSRC.
 func (s *Slot) Frozen() bool { return s.frozen }
 
-// Outdated reports that the slot's SSRC is from before a Skip, so that a crash would rotate it, and that a rotation now would spare it that.
+// Outdated reports that the slot's SSRC is from before a Skip, so that a crash would change its SSRC, and that an SSRC change now would spare it that.
 func (s *Slot) Outdated() bool {
 	from := s.sender
 	return !s.unused && from.fresh+2 <= from.freshEnd && s.skippedBy(from.fresh)
@@ -177,7 +177,7 @@ func (s *Slot) skippedBy(fresh uint64) bool {
 // Stranded reports that the slot's media has gone beyond the reach of its receiver's reports.
 func (s *Slot) Stranded() bool { return s.Media().next > s.Media().known+reach }
 
-// Reserve returns the SSRC that the slot will have after Rotate. That is its
+// Reserve returns the SSRC that the slot will have after ChangeSSRC. That is its
 // present one if the epoch's range is used up, or the slot is disabled.
 func (s *Slot) Reserve() uint32 {
 	if from := s.sender; !s.unused && s.reserved <= s.ssrc && from.fresh+2 <= from.freshEnd {
@@ -190,8 +190,8 @@ func (s *Slot) Reserve() uint32 {
 // Newest is the slot's reserved SSRC if it has one, and else its present one.
 func (s *Slot) Newest() uint32 { return max(s.ssrc, s.reserved) }
 
-// Rotate restarts the slot's streams on a fresh SSRC.
-func (s *Slot) Rotate() {
+// ChangeSSRC restarts the slot's streams on a fresh SSRC.
+func (s *Slot) ChangeSSRC() {
 	if to := s.Reserve(); to > s.ssrc {
 		s.restart(to)
 	}
@@ -210,7 +210,7 @@ func (s *Slot) restart(ssrc uint32) {
 	s.streams[kindRTCP].known = reports
 }
 
-// Low reports that a stream is about to run out, so the slot should rotate.
+// Low reports that a stream is about to run out, so the slot should change SSRC.
 func (s *Slot) Low() bool {
 	for k := range s.streams {
 		stream := &s.streams[k]
@@ -221,7 +221,7 @@ func (s *Slot) Low() bool {
 	return false
 }
 
-// Stale reports that the log should hear of this slot: it has rotated, used a
+// Stale reports that the log should hear of this slot: it has changed SSRC, used a
 // quarter of a block, or learned that the receiver followed a jump, or that it reports at all.
 func (s *Slot) Stale() bool {
 	if s.ssrc == 0 {
@@ -241,7 +241,7 @@ func (s *Slot) Stale() bool {
 }
 
 // Propose returns higher ceilings for the log. They cannot be used until
-// Commit. A rotated SSRC's first ceilings bind it from now on, because they may
+// Commit. A changed SSRC's first ceilings bind it from now on, because they may
 // commit unheard, and a successor would then start just above them.
 func (s *Slot) Propose() *logpb.Slot {
 	news := &logpb.Slot{Number: s.number, Ssrc: s.ssrc}
@@ -274,7 +274,7 @@ func (s *Slot) Commit(news *logpb.Slot) {
 }
 
 // Export gives away the rest of the slot's blocks. The slot sends nothing
-// afterwards, and cannot rotate.
+// afterwards, and cannot change SSRC.
 func (s *Slot) Export() *clusterpb.IndexState {
 	handoffState := &clusterpb.IndexState{Ssrc: s.ssrc}
 	for k := range s.streams {
@@ -293,11 +293,11 @@ func (s *Slot) Export() *clusterpb.IndexState {
 // Import continues exactly where the previous owner surrendered the slot. The
 // ceilings stay the log's, unless they are frozen: the claim fenced every proposal that is not in it.
 // Holes that it left stay unused, so that a later epoch's indexes are all higher.
-// If the handoff state does not fit the log, the slot rotates and Import reports false.
+// If the handoff state does not fit the log, the slot changes SSRC and Import reports false.
 func (s *Slot) Import(handoffState *clusterpb.IndexState) bool {
 	if handoffState.GetSsrc() < s.ssrc || len(handoffState.Next) != int(kinds) || len(handoffState.Known) != int(kinds) {
-		s.frozen = true // It may have no SSRC to rotate to.
-		s.Rotate()
+		s.frozen = true // It may have no SSRC to change to.
+		s.ChangeSSRC()
 		return false
 	}
 	if handoffState.Ssrc > s.ssrc {
@@ -322,7 +322,7 @@ func (s *Slot) Import(handoffState *clusterpb.IndexState) bool {
 func (s *Slot) SealRTCP(packet []byte) []byte { return s.sealRTCP(s.ssrc, packet) }
 
 // SealReport is SealRTCP for any other slot. It takes an index of the control slot's, and those
-// are unique only until that slot rotates, so from then on it returns nil. So it does for a disabled slot.
+// are unique only until that slot changes SSRC, so from then on it returns nil. So it does for a disabled slot.
 func (s *Slot) SealReport(packet []byte) []byte {
 	control := s.sender.slots[ControlSlot]
 	if s.unused || control.ssrc != InitialSSRC(ControlSlot) { //mutant:report-index

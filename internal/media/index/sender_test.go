@@ -100,8 +100,8 @@ func TestIndexesEndWhereTheirSpaceDoes(t *testing.T) {
 	keys := &Keys{2}
 	sender, _ := begun(keys, DefaultSettings())
 	slot, control := sender.Slot(FirstVideo), sender.Slot(ControlSlot)
-	slot.Rotate()
-	control.Rotate()
+	slot.ChangeSSRC()
+	control.ChangeSSRC()
 	media, rtcp := slot.Media(), &control.streams[kindRTCP]
 	media.window, media.known, rtcp.window = startingAt(rtpLimit-1), rtpLimit-2, startingAt(rtcpLimit-1)
 
@@ -117,14 +117,14 @@ func TestIndexesEndWhereTheirSpaceDoes(t *testing.T) {
 	}
 }
 
-func TestAnEpochRotatesOnlyWithinItsOwnSSRCs(t *testing.T) {
+func TestAnEpochChangesOnlyToItsOwnSSRCs(t *testing.T) {
 	log := Initial(DefaultSettings(), 1, 0)
 	owners := map[uint32]uint32{}
 	for _, claims := range []uint32{0, 1, 2, 1<<20 - 257, 1<<20 - 256, 1<<32 - 1} {
 		slot := NewSender(new(Keys).Derive(), DefaultSettings(), log, claims).Slot(FirstVideo)
 		for range ssrcsPerEpoch {
 			before := slot.SSRC()
-			slot.Rotate()
+			slot.ChangeSSRC()
 			if slot.SSRC() == before {
 				continue
 			}
@@ -154,11 +154,11 @@ func TestAWindowGivesEachRecentIndexOnce(t *testing.T) {
 	})
 }
 
-func TestAReceiverStillReportsOnceTheControlSlotHasRotated(t *testing.T) {
+func TestAReceiverStillReportsOnceTheControlSlotHasChangedSSRC(t *testing.T) {
 	sender, _ := begun(&Keys{}, DefaultSettings())
 	sender.NoteReport()
 	control := sender.Slot(ControlSlot)
-	control.Rotate()
+	control.ChangeSSRC()
 	if control.SSRC() == InitialSSRC(ControlSlot) || !sender.Reports() {
 		t.Errorf("on SSRC %d it is known to report: %v", control.SSRC(), sender.Reports())
 	}

@@ -62,13 +62,13 @@ func (c mute) apply(part *partition)         { part.media.Mute(c.track, c.muted)
 
 // The owner's commands for a transport.
 type (
-	disconnect     struct{}
-	probe          struct{}
-	subscribe      struct{ subscription *signalpb.Subscription }
-	listen         struct{ may bool }
-	confirm        struct{ ssrcs []uint32 }
-	resumeSequence struct{ announced uint32 }
-	rotatePast     struct {
+	disconnect      struct{}
+	probe           struct{}
+	subscribe       struct{ subscription *signalpb.Subscription }
+	listen          struct{ may bool }
+	confirm         struct{ ssrcs []uint32 }
+	resumeSequence  struct{ announced uint32 }
+	changeSSRCsPast struct {
 		ssrcs []uint32
 		tag   any
 	}
@@ -81,11 +81,11 @@ type (
 	}
 )
 
-func (disconnect) apply(p *peer)       { p.remove() }
-func (probe) apply(p *peer)            { p.probe() }
-func (c subscribe) apply(p *peer)      { p.subscribe(c.subscription) }
-func (c listen) apply(p *peer)         { p.listen(c.may) }
-func (c confirm) apply(p *peer)        { p.confirm(c.ssrcs) }
-func (c resumeSequence) apply(p *peer) { p.resumeSequence(c.announced) }
-func (c rotatePast) apply(p *peer)     { p.rotatePast(c.ssrcs, c.tag) }
-func (c begin) apply(p *peer)          { p.begin(c) }
+func (disconnect) apply(p *peer)        { p.remove() }
+func (probe) apply(p *peer)             { p.probe() }
+func (c subscribe) apply(p *peer)       { p.subscribe(c.subscription) }
+func (c listen) apply(p *peer)          { p.listen(c.may) }
+func (c confirm) apply(p *peer)         { p.confirm(c.ssrcs) }
+func (c resumeSequence) apply(p *peer)  { p.resumeSequence(c.announced) }
+func (c changeSSRCsPast) apply(p *peer) { p.changeSSRCsPast(c.ssrcs, c.tag) }
+func (c begin) apply(p *peer)           { p.begin(c) }

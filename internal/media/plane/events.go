@@ -37,15 +37,15 @@ type Handshaken struct {
 // NeedsKeys says that one of a peer's streams cannot be told from a replay, so that it needs a new transport.
 type NeedsKeys struct{ Peer *Peer }
 
-// Rotated gives the SSRCs of a peer's slots, and whether the client has yet to confirm them.
-type Rotated struct {
+// SSRCsChanged gives the SSRCs of a peer's slots, and whether the client has yet to confirm them.
+type SSRCsChanged struct {
 	Peer    *Peer
 	SSRCs   []uint32
 	Confirm bool
 }
 
-// RotatedPast answers Peer.RotatePast, after the Rotated that it caused.
-type RotatedPast struct{ Tag any }
+// SSRCsChangedPast answers Peer.ChangeSSRCsPast, after the SSRCsChanged that it caused.
+type SSRCsChangedPast struct{ Tag any }
 
 // Sequenced gives the transport-wide sequence number that the client should bring to its next owner.
 type Sequenced struct {

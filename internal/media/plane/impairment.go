@@ -11,9 +11,9 @@ const (
 	// room among others that fare well, may only share an office. A lone room has no such witnesses, and a move costs it little.
 	minImpairedPeople, minImpairedRooms = 10, 2
 	// That must outlast the queues that a takeover's keyframes leave on everybody's own link.
-	impairmentPatience = 500 * time.Millisecond
+	impairmentTimeout = 500 * time.Millisecond
 	// Fewer people, for less time, are enough to show that another worker's trouble is shared.
-	minSufferingPeople, sufferingPatience = 3, impairmentPatience / 2
+	minSufferingPeople, sufferingTimeout = 3, impairmentTimeout / 2
 	// It counts as impaired for this long afterwards, as video that has been cut back suffers no more.
 	impairmentMemory = 10 * time.Second
 	// Only a try shows whether a full link has room again, and one that fails costs everybody. So the wait doubles, up to this.
@@ -102,7 +102,7 @@ func (i *impairment) judge(all tally, now time.Duration) {
 		i.since = 0
 	case i.since == 0:
 		i.since = now
-	case now-i.since >= impairmentPatience:
+	case now-i.since >= impairmentTimeout:
 		i.until.set(now + impairmentMemory)
 	}
 }
@@ -113,8 +113,8 @@ func (i *impairment) noteSuffering(all tally, now time.Duration) {
 		i.sufferingSince = 0
 	case i.sufferingSince == 0:
 		i.sufferingSince = now
-	case now-i.sufferingSince >= sufferingPatience:
-		i.sufferingUntil.set(now + impairmentMemory + impairmentPatience)
+	case now-i.sufferingSince >= sufferingTimeout:
+		i.sufferingUntil.set(now + impairmentMemory + impairmentTimeout)
 	}
 }
 

@@ -35,7 +35,7 @@ func TestAWorkerIsImpairedOnlyIfMostOfItsRoomsSuffer(t *testing.T) {
 		}
 		w, now := &Plane{}, time.Hour
 		i := &w.impairment
-		for end := now + impairmentPatience; now <= end; now += surveyInterval {
+		for end := now + impairmentTimeout; now <= end; now += surveyInterval {
 			if w.impaired(now) {
 				t.Errorf("%s: impaired at once", name)
 			}

@@ -51,7 +51,7 @@ func newHandshakeLimit() *rate.Limiter { return rate.NewLimiter(1, 3) }
 func (p *peer) receiveDTLS(datagram []byte) {
 	k, flight := &p.keying, protocol.ContentType(datagram[0]) == protocol.ContentTypeHandshake
 	switch {
-	case p.handle.Transport.Tethered:
+	case p.handle.Transport.GatewayDTLS:
 		p.passDTLS(datagram)
 	case p.member != nil:
 		if flight {

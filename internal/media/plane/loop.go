@@ -117,7 +117,7 @@ func (l *Loop) serveRound() (left bool) {
 			return left
 		}
 		l.advance()
-		if left && l.waited(since) > p.pace.patience(l.now) {
+		if left && l.waited(since) > p.pace.timeout(l.now) {
 			p.recruit()
 		}
 		if recoveryEnds == never && l.batch[0].recovering.Load() {

@@ -11,22 +11,22 @@ import (
 const metricPrefix = "lantern_worker_"
 
 var (
-	packetsReceived  = counter("packets_received_total", "Authentic SRTP and SRTCP packets.")
-	packetsRejected  = counter("packets_rejected_total", "Forged or replayed packets from addresses that passed STUN.")
-	packetsThrottled = counter("packets_throttled_total", "Authentic packets dropped because their sender was over its limits.")
-	packetsSent      = counter("packets_sent_total", "SRTP packets, with retransmissions and padding.")
-	packetsResent    = counter("packets_resent_total", "Retransmissions to subscribers.")
-	keyframeRequests = counter("keyframe_requests_total", "Keyframe requests to publishers.")
-	packetsFetched   = counter("packets_fetched_total", "Packets that had gone to a failed worker, and that their publishers sent again.")
-	slotsResumed     = counter("slots_resumed_total", "Slots that went on from where a failed worker stopped, with no keyframe or lost sound.")
-	slotsRolled      = counter("slots_rolled_total", "Slots moved to a fresh SSRC.")
-	overloads        = counter("downlink_overloads_total", "Times that a subscriber's link delivered less than it was sent.")
-	sendDrops        = counter("datagrams_dropped_total", "Datagrams that the kernel refused to send.")
-	stalls           = counter("stalls_total", "Times that the loops found they had not run for the failure timeout.")
-	discards         = counter("input_discards_total", "Times that all of a socket's unread input was dropped, as the worker was too far behind.")
-	receiveDrops     = counter("datagrams_overflowed_total", "Arriving datagrams that were dropped, as a socket's buffer or a room's inbox was full.")
-	strayDrops       = counter("datagrams_stray_total", "Arriving datagrams that were dropped, as they were for nobody.")
-	nominations      = counter("nominations_total", "Transports that were taken over by an ICE pair that this worker had kept as their standby.")
+	packetsReceived     = counter("packets_received_total", "Authentic SRTP and SRTCP packets.")
+	packetsRejected     = counter("packets_rejected_total", "Forged or replayed packets from addresses that passed STUN.")
+	packetsThrottled    = counter("packets_throttled_total", "Authentic packets dropped because their sender was over its limits.")
+	packetsSent         = counter("packets_sent_total", "SRTP packets, with retransmissions and padding.")
+	packetsResent       = counter("packets_resent_total", "Retransmissions to subscribers.")
+	keyframeRequests    = counter("keyframe_requests_total", "Keyframe requests to publishers.")
+	packetsFromFailover = counter("packets_fetched_total", "Packets that had gone to a failed worker, and that their publishers sent again.")
+	slotsResumed        = counter("slots_resumed_total", "Slots that went on from where a failed worker stopped, with no keyframe or lost sound.")
+	ssrcChanges         = counter("slots_rolled_total", "Slots moved to a fresh SSRC.")
+	overloads           = counter("downlink_overloads_total", "Times that a subscriber's link delivered less than it was sent.")
+	sendDrops           = counter("datagrams_dropped_total", "Datagrams that the kernel refused to send.")
+	stalls              = counter("stalls_total", "Times that the loops found they had not run for the failure timeout.")
+	discards            = counter("input_discards_total", "Times that all of a socket's unread input was dropped, as the worker was too far behind.")
+	receiveDrops        = counter("datagrams_overflowed_total", "Arriving datagrams that were dropped, as a socket's buffer or a room's inbox was full.")
+	strayDrops          = counter("datagrams_stray_total", "Arriving datagrams that were dropped, as they were for nobody.")
+	nominations         = counter("nominations_total", "Transports that were taken over by an ICE pair that this worker had kept as their standby.")
 
 	detoursOpen = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: metricPrefix + "detours", Help: "Clients whose media this worker passes on, since they cannot reach their room's owner.",
@@ -62,7 +62,7 @@ func observeMedia(c forward.Counts) {
 	packetsResent.Add(float64(c.Retransmitted))
 	keyframeRequests.Add(float64(c.KeyframeRequests))
 	overloads.Add(float64(c.Overloads))
-	packetsFetched.Add(float64(c.Fetched))
+	packetsFromFailover.Add(float64(c.FromFailover))
 	slotsResumed.Add(float64(c.Resumed))
-	slotsRolled.Add(float64(c.Rotations))
+	ssrcChanges.Add(float64(c.SSRCChanges))
 }

@@ -66,12 +66,12 @@ func (p *peer) adopt() {
 
 func (p *peer) own() {
 	part := p.partition
-	var rolled []uint32
+	var changedSSRCs []uint32
 	if p.member != nil {
-		rolled = p.member.RolledSSRCs() //mutant:nominate-rolled
+		changedSSRCs = p.member.ChangedSSRCs() //mutant:nominate-rolled
 	}
 	p.agent.Own(ice.Claim{
-		Epoch: part.Epoch, Proof: part.takeover.Proof, SSRCs: rolled,
+		Epoch: part.Epoch, Proof: part.takeover.Proof, SSRCs: changedSSRCs,
 		Rank: p.rank, //mutant:nomination-rank
 	}, part.clock, p.sendSTUN)
 }

@@ -251,8 +251,10 @@ func (part *partition) flush(packets int) {
 	part.sendShared()
 }
 
-// Rotating implements forward.Host.
-func (part *partition) Rotating(m *forward.Member) { part.Owner.Notify(part.peers[m.ID()].rotated()) }
+// ChangingSSRCs implements forward.Host.
+func (part *partition) ChangingSSRCs(m *forward.Member) {
+	part.Owner.Notify(part.peers[m.ID()].ssrcsChanged())
+}
 
 // Talking implements forward.Host.
 func (part *partition) Talking(talkerSlots [speaker.TalkerSlots]uint32, loudest uint32) {

@@ -86,7 +86,7 @@ func (p *peer) begin(c begin) {
 	p.keying.session, p.keying.lastFlight = nil, c.lastFlight
 	p.sendLastFlight()
 	// Keys that have waited out an outage may have been given up. If not, the client's next check or packet shows it.
-	if p.partition.clock-c.agreed < handshakePatience {
+	if p.partition.clock-c.agreed < handshakeTimeout {
 		p.member.Hear(now)
 		for _, datagram := range p.keying.early {
 			p.receiveMedia(datagram)
@@ -95,8 +95,8 @@ func (p *peer) begin(c begin) {
 	p.keying.early = nil
 }
 
-// handshakePatience is shorter than any client waits for a handshake's last flight.
-const handshakePatience = time.Second
+// handshakeTimeout is shorter than any client waits for a handshake's last flight.
+const handshakeTimeout = time.Second
 
 func (p *peer) remove() {
 	delete(p.partition.peers, p.id)
@@ -198,22 +198,22 @@ func (p *peer) listen(may bool) {
 	}
 }
 
-func (p *peer) rotatePast(ssrcs []uint32, tag any) {
-	p.member.RotatePast(ssrcs)
-	p.partition.Owner.Notify(p.rotated())
-	p.partition.Owner.Notify(RotatedPast{tag})
+func (p *peer) changeSSRCsPast(ssrcs []uint32, tag any) {
+	p.member.ChangeSSRCsPast(ssrcs)
+	p.partition.Owner.Notify(p.ssrcsChanged())
+	p.partition.Owner.Notify(SSRCsChangedPast{tag})
 }
 
 func (p *peer) confirm(ssrcs []uint32) {
 	if p.member != nil {
 		p.member.Confirm(ssrcs)
-		p.partition.Owner.Notify(p.rotated())
+		p.partition.Owner.Notify(p.ssrcsChanged())
 	}
 }
 
-func (p *peer) rotated() Rotated {
+func (p *peer) ssrcsChanged() SSRCsChanged {
 	ssrcs, confirm := p.member.SSRCs()
-	return Rotated{p.handle, ssrcs, confirm}
+	return SSRCsChanged{p.handle, ssrcs, confirm}
 }
 
 func (p *peer) resumeSequence(announced uint32) {

@@ -110,11 +110,11 @@ func (r *Room) Restore(keyed []Keyed, drained bool) {
 }
 
 // Start hands the partitions to the loops. It returns the SSRCs that the restored peers start with.
-func (r *Room) Start() (restored []Rotated) {
+func (r *Room) Start() (restored []SSRCsChanged) {
 	r.started = true
 	for _, at := range r.placements {
 		for m := range at.partition.media.Members() {
-			restored = append(restored, at.partition.peers[m.ID()].rotated())
+			restored = append(restored, at.partition.peers[m.ID()].ssrcsChanged())
 		}
 		at.start()
 	}
@@ -169,7 +169,7 @@ func (r *Room) Commit(c Checkpoint) {
 	c.from.doRoutine(commit{c.Entry})
 }
 
-// Freeze keeps every slot below its present ceilings, so that it rotates when it has used them up.
+// Freeze keeps every slot below its present ceilings, so that it changes SSRC when it has used them up.
 func (r *Room) Freeze() { r.each(freeze{}) }
 
 // Checkpointing reports whether any Checkpoint has yet to be committed.

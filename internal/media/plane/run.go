@@ -37,7 +37,7 @@ const (
 	pacePrecision = 10 * time.Millisecond
 
 	// A stuck loop has lost the worker its rooms within half a second. After this long the process exits.
-	loopPatience = 5 * time.Second
+	loopTimeout = 5 * time.Second
 )
 
 // pace is how many loops poll, and how often. Any goroutine may use it.
@@ -71,8 +71,8 @@ func (p *pace) settling(now time.Duration) bool {
 	return until != 0 && now < until+settleSpan
 }
 
-// patience is how long a partition may wait while a loop is parked.
-func (p *pace) patience(now time.Duration) time.Duration {
+// timeout is how long a partition may wait while a loop is parked.
+func (p *pace) timeout(now time.Duration) time.Duration {
 	if p.settling(now) {
 		return eagerPollInterval
 	}
@@ -132,7 +132,7 @@ func (l *Loop) nextRest() (rest time.Duration, idle bool) {
 }
 
 func (l *Loop) run(ctx context.Context) {
-	defer actor.Watch("a forwarding loop", &l.passed.Int64, loopPatience)()
+	defer actor.Watch("a forwarding loop", &l.passed.Int64, loopTimeout)()
 	alarm := time.NewTimer(0)
 	defer alarm.Stop()
 	for p := l.plane; ctx.Err() == nil; {

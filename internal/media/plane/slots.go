@@ -2,12 +2,12 @@ package plane
 
 import "github.com/lanternwork/lantern/proto/signalpb"
 
-// GrowSlots takes all the slots that have been added to a keyed transport. A Rotated then brings their SSRCs.
+// GrowSlots takes all the slots that have been added to a keyed transport. An SSRCsChanged then brings their SSRCs.
 func (h *Peer) GrowSlots(added []signalpb.SlotKind) { h.do(growSlots{added}) }
 
 type growSlots struct{ added []signalpb.SlotKind }
 
 func (c growSlots) apply(p *peer) {
 	p.member.GrowSlots(c.added, p.partition.now())
-	p.partition.Owner.Notify(p.rotated())
+	p.partition.Owner.Notify(p.ssrcsChanged())
 }

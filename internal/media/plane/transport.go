@@ -21,8 +21,8 @@ type Transport struct {
 	Relayed, Unsignalled bool
 	// Passive says that the client waits for the worker to begin the DTLS handshake.
 	Passive bool
-	// Tethered says that the client's DTLS ends in a gateway.
-	Tethered bool
+	// GatewayDTLS says that the client's DTLS ends in a gateway.
+	GatewayDTLS bool
 }
 
 // Peer is the owner's handle on one participant's transport.
@@ -140,10 +140,10 @@ func (c post) apply(p *peer) {
 // Confirm takes the client's word that it expects these SSRCs.
 func (h *Peer) Confirm(ssrcs []uint32) { h.do(confirm{ssrcs}) }
 
-// RotatePast moves a keyed transport's slots beyond SSRCs that an earlier owner
-// told the client of, and then sends a RotatedPast with the tag.
-func (h *Peer) RotatePast(ssrcs []uint32, tag any) {
-	h.do(rotatePast{ssrcs, tag})
+// ChangeSSRCsPast moves a keyed transport's slots beyond SSRCs that an earlier owner
+// told the client of, and then sends an SSRCsChangedPast with the tag.
+func (h *Peer) ChangeSSRCsPast(ssrcs []uint32, tag any) {
+	h.do(changeSSRCsPast{ssrcs, tag})
 }
 
 // ResumeSequence takes a resume, with the last Sequenced that the client was told by any owner.

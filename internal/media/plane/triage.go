@@ -80,18 +80,18 @@ func (t *triage) observe(partitions []*partition, w window) {
 		t.droppingSince = 0
 	}
 	t.dropping.Store(t.droppingSince != 0)
-	patience, spacing := shedAfter, shedAgain
+	timeout, spacing := shedAfter, shedAgain
 	if (w.dropped || lag > lateVideo) && !w.settling {
-		patience, spacing = harmAfter, 0
+		timeout, spacing = harmAfter, 0
 	}
 	switch catchingUp := !w.dropped && lag < t.lag; {
 	case behind == 0:
 		restore(partitions, w)
-	case behind < patience || w.end-t.shed < spacing || catchingUp:
+	case behind < timeout || w.end-t.shed < spacing || catchingUp:
 	case full:
 		t.relieveLoops(partitions, w)
 	default:
-		t.relieveLaggards(partitions, patience, w)
+		t.relieveLaggards(partitions, timeout, w)
 	}
 	t.lag = lag
 	t.strained.Store(behind > 0)
@@ -112,13 +112,13 @@ func (t *triage) shedAll(partitions []*partition, why reason, now time.Duration)
 
 // relieveLaggards sheds the partitions that are behind while loops are free. A heavy one is too much for the one core that it can use.
 // A light one has only waited for its turn, so it is not blamed, and gets its video back together with the others.
-func (t *triage) relieveLaggards(partitions []*partition, patience time.Duration, w window) {
+func (t *triage) relieveLaggards(partitions []*partition, timeout time.Duration, w window) {
 	for _, part := range partitions {
 		why := everyone
 		if part.burden.rate*w.packetCost >= offenderShare {
 			why = backlog
 		}
-		if part.canShed() && part.burden.behind >= patience {
+		if part.canShed() && part.burden.behind >= timeout {
 			t.shedAll([]*partition{part}, why, w.end)
 		}
 	}

@@ -16,8 +16,8 @@ import (
 
 const (
 	tickInterval = 100 * time.Millisecond
-	// joinPatience is how long a connection has to bring media.
-	joinPatience = 10 * time.Second
+	// joinTimeout is how long a connection has to bring media.
+	joinTimeout = 10 * time.Second
 	// longestSilence is how long the worker may go unheard. After that the recorder may have been replaced,
 	// and if it went on, it would fill the time that its successor has recorded with a still picture.
 	longestSilence = 3 * time.Second

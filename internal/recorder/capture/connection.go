@@ -79,9 +79,9 @@ func (c *capture) connect() error {
 func (conn *connection) check(now time.Time) error {
 	silence, ever := conn.Silence()
 	switch heard := now.Add(-silence); {
-	case conn.heard.IsZero() && now.Sub(conn.began) > joinPatience:
+	case conn.heard.IsZero() && now.Sub(conn.began) > joinTimeout:
 		why := cmp.Or(conn.waiting.Load().GetMessage(), "check that the recorder can send UDP to the workers' media addresses")
-		return fmt.Errorf("no media connection within %v: %s", joinPatience, why)
+		return fmt.Errorf("no media connection within %v: %s", joinTimeout, why)
 	case conn.heard.IsZero() && !conn.keyed.Load():
 	// A process that wakes finds packets that have waited in its socket.
 	case !conn.heard.IsZero() && now.Sub(conn.heard) > longestSilence:

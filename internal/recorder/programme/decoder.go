@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// decodePatience is how long a picture is waited for, once ffmpeg has read all frames. A damaged frame never yields one.
-	decodePatience = 700 * time.Millisecond
+	// decodeTimeout is how long a picture is waited for, once ffmpeg has read all frames. A damaged frame never yields one.
+	decodeTimeout = 700 * time.Millisecond
 	// picturesAhead lets the decoder work through a batch of frames without a stop.
 	picturesAhead = 2 * batchFrames
 )
@@ -182,7 +182,7 @@ func (d *decoder) await(queued time.Time) error {
 	for lastRead, moved := 0, time.Now(); ; {
 		switch read, all := d.progress(); {
 		case len(d.pictures) > 0:
-		case all && min(time.Since(queued), time.Since(d.taken)) > decodePatience && !d.ended.Load():
+		case all && min(time.Since(queued), time.Since(d.taken)) > decodeTimeout && !d.ended.Load():
 			return nil
 		case read != lastRead:
 			lastRead, moved = read, time.Now()

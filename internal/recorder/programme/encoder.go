@@ -23,8 +23,8 @@ const (
 	// These count the pictures from one keyframe to the next. A segment's are exactly 75 frames of AAC,
 	// so a part that ends in a crash has as much sound as picture. Streaming services ask for 2 s.
 	segmentFrames, streamFrames = 48, 2 * frameRate
-	// An ffmpeg that takes nothing for stuckAfter is replaced. A stream's has streamPatience, since its network may stall, and another's would too.
-	stuckAfter, streamPatience = 8 * time.Second, 15 * time.Second
+	// An ffmpeg that takes nothing for stuckAfter is replaced. A stream's has streamTimeout, since its network may stall, and another's would too.
+	stuckAfter, streamTimeout = 8 * time.Second, 15 * time.Second
 )
 
 var errStuck = errors.New("ffmpeg has stopped taking media")
@@ -68,15 +68,15 @@ func startEncoder(ctx context.Context, cfg Config, first int) (*encoder, error) 
 	return &encoder{Config: cfg, process: process, video: pipes[0], audio: pipes[1], output: pipes[2]}, nil
 }
 
-func (e *encoder) patience() time.Duration {
+func (e *encoder) timeout() time.Duration {
 	if e.URL != "" {
-		return streamPatience
+		return streamTimeout
 	}
 	return stuckAfter
 }
 
 func (e *encoder) write(input *os.File, data []byte) error {
-	_ = input.SetWriteDeadline(time.Now().Add(e.patience())) // The write fails too, if the pipe is closed.
+	_ = input.SetWriteDeadline(time.Now().Add(e.timeout())) // The write fails too, if the pipe is closed.
 	switch _, err := input.Write(data); {
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return errStuck
@@ -89,7 +89,7 @@ func (e *encoder) write(input *os.File, data []byte) error {
 // end closes an input. After both, the encoder has only its last frames to put out.
 func (e *encoder) end(input *os.File) error {
 	if e.ended.Add(1) == 2 {
-		_ = e.output.SetReadDeadline(time.Now().Add(e.patience()))
+		_ = e.output.SetReadDeadline(time.Now().Add(e.timeout()))
 	}
 	return input.Close()
 }

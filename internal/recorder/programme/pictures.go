@@ -12,8 +12,8 @@ import (
 	"github.com/lanternwork/lantern/internal/room"
 )
 
-// cuePatience is how long a scene may wait for a track.
-const cuePatience = 700 * time.Millisecond
+// cueTimeout is how long a scene may wait for a track.
+const cueTimeout = 700 * time.Millisecond
 
 // pictures draws the programme's picture for each time.
 type pictures struct {
@@ -90,7 +90,7 @@ func (p *pictures) holds(next *cue, at time.Time) bool {
 		f := p.feeds[t.Track]
 		return t.Track != 0 && !p.cues[0].shows(t.Track) && (f == nil || f.due == 0)
 	}
-	return !next.at.After(at) && (at.Sub(next.at) > cuePatience || !slices.ContainsFunc(next.scene, awaited))
+	return !next.at.After(at) && (at.Sub(next.at) > cueTimeout || !slices.ContainsFunc(next.scene, awaited))
 }
 
 // at returns the picture that is nearest to a time. Times must rise, and the picture is valid until the next call.

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// A try has requestPatience for each sign of life, and the time that its own bytes take at slowestRate a second.
-	requestPatience, slowestRate = 15 * time.Second, 256 << 10
+	// A try has requestTimeout for each sign of life, and the time that its own bytes take at slowestRate a second.
+	requestTimeout, slowestRate = 15 * time.Second, 256 << 10
 	// A request is repeated for briefly, or under Insist for atLength. S3 takes a signature for 15 minutes.
 	briefly, atLength        = 2 * time.Second, 5 * time.Minute
 	firstPause, longestPause = 20 * time.Millisecond, 2 * time.Second
@@ -70,7 +70,7 @@ func (r retrier) RoundTrip(request *http.Request) (*http.Response, error) {
 func (r retrier) try(request *http.Request, body []byte) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer cancel(nil)
-	watchdog := time.AfterFunc(requestPatience+time.Duration(len(body)/slowestRate)*time.Second, func() { cancel(errNoAnswer) })
+	watchdog := time.AfterFunc(requestTimeout+time.Duration(len(body)/slowestRate)*time.Second, func() { cancel(errNoAnswer) })
 	defer watchdog.Stop()
 	request = request.Clone(ctx)
 	request.Body = http.NoBody
@@ -100,7 +100,7 @@ type watched struct {
 }
 
 func (w watched) Read(into []byte) (int, error) {
-	w.watchdog.Reset(requestPatience)
+	w.watchdog.Reset(requestTimeout)
 	return w.body.Read(into)
 }
 

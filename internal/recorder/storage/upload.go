@@ -66,7 +66,7 @@ func (b *Bucket) uploadParts(ctx context.Context, name, id string, content io.Re
 
 // abortUploads removes what writers that died have uploaded of a file, which would stay unseen and paid for. The file is whole if that fails.
 func (b *Bucket) abortUploads(ctx context.Context, name string) {
-	ctx, cancel := context.WithTimeout(ctx, requestPatience)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	_ = b.client.RemoveIncompleteUpload(ctx, b.name, b.key(name))
 }

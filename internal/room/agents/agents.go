@@ -102,10 +102,10 @@ func (l *List) Stray(t *signalpb.Transport) bool {
 	return t.GetJob() != 0 && l.HeldBy(t.GetJob()) == nil
 }
 
-// IsBot reports whether a stay is that of a job's bot.
+// IsBot reports whether a session is that of a job's bot.
 func IsBot(m *logpb.Member) bool { return m.GetCredentials().GetTransport().GetJob() != 0 }
 
-// Bot returns the stay of a job's bot, or nil.
+// Bot returns the session of a job's bot, or nil.
 func (l *List) Bot(job *logpb.Job) *logpb.Member {
 	if m := l.room.Identified(job.Shown.Identity); IsBot(m) && m.Credentials.Transport.Job == job.Holder {
 		return m
@@ -156,7 +156,7 @@ func (l *List) ApplyLeave(t *signalpb.Transport, reason signalpb.Leave_Reason) {
 			}
 		}))
 	}
-	if reason != signalpb.Leave_REASON_REPLACED { // Her next stay follows at once.
+	if reason != signalpb.Leave_REASON_REPLACED { // Her next session follows at once.
 		l.forgetLeavers()
 	}
 }

@@ -35,7 +35,7 @@ func (v Vacancy) Next() *logpb.Job {
 	last := v.Last.GetShown()
 	return &logpb.Job{
 		Shown:    &adminpb.Job{State: Starting, Problem: last.GetProblem(), Attempt: last.GetAttempt() + 1, Subject: v.Subject.GetIdentity()},
-		Dispatch: v.Dispatch.Id, SubjectStay: v.Subject.GetId(), HasJoined: v.Last.GetHasJoined(),
+		Dispatch: v.Dispatch.Id, SubjectSession: v.Subject.GetId(), HasJoined: v.Last.GetHasJoined(),
 	}
 }
 
@@ -92,7 +92,7 @@ func (l *List) vacant(v Vacancy, silent func(*logpb.Job) bool) bool {
 	case Held(job):
 		return !v.Dispatch.Asked.GetNeverRestart() && silent(job) //mutant:one-holder
 	}
-	hasJoinedAgain := v.Subject.GetId() != v.Last.SubjectStay
+	hasJoinedAgain := v.Subject.GetId() != v.Last.SubjectSession
 	return v.Last.Shown.State == Waiting || hasJoinedAgain
 }
 

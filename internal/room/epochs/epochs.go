@@ -44,9 +44,9 @@ func startsEra(claim *logpb.Claim) bool {
 	return claim.GetPreviousEra() != 0 || claim.GetPreviousEpoch() != 0 && claim.GetEra() == 0
 }
 
-// NextMayLeap reports whether the claim after this one may leap over epochs that were lost before the store's present history.
-func NextMayLeap(claim *logpb.Claim, history uint64) bool {
-	return claim.GetHistory() != history || claim.GetCause() == logpb.Claim_CAUSE_DRAINED
+// NextMayLeap reports whether the claim after this one may leap over epochs that were lost before the store's present lineage.
+func NextMayLeap(claim *logpb.Claim, lineage uint64) bool {
+	return claim.GetLineage() != lineage || claim.GetCause() == logpb.Claim_CAUSE_DRAINED
 }
 
 // Before returns the epoch that a claim replaced.

@@ -12,7 +12,7 @@ import (
 const rememberedContinuations = 4000
 
 // ApplyContinuation has the meeting go on with a meeting, or with one participant's session, of an earlier era.
-func (m *Meetings) ApplyContinuation(earlier *logpb.Former) {
+func (m *Meetings) ApplyContinuation(earlier *logpb.DepartedParticipant) {
 	m.continued = slice.Newest(append(m.continued, earlier), rememberedContinuations)
 }
 
@@ -26,7 +26,7 @@ func (m *Meetings) firstMeeting() MeetingID {
 	}
 	first := m.id
 	for _, earlier := range m.continued {
-		first = min(first, MeetingID(earlier.Life))
+		first = min(first, MeetingID(earlier.MeetingId))
 	}
 	return first
 }
@@ -37,8 +37,8 @@ func (m *Meetings) MeetingAt(epoch Epoch) (meeting MeetingID) {
 		return m.id
 	}
 	for _, earlier := range m.continued {
-		if !MeetingID(earlier.Life).Follows(epoch) {
-			meeting = max(meeting, MeetingID(earlier.Life))
+		if !MeetingID(earlier.MeetingId).Follows(epoch) {
+			meeting = max(meeting, MeetingID(earlier.MeetingId))
 		}
 	}
 	return meeting
@@ -51,7 +51,9 @@ func (m *Meetings) GoesOn(epoch Epoch) bool {
 
 // Recovered reports whether a session that a new era had lost was added to the meeting.
 func (m *Meetings) Recovered(meeting uint64, id uint32) bool {
-	return slices.ContainsFunc(m.continued, func(session *logpb.Former) bool { return session.Life == meeting && session.Participant == id })
+	return slices.ContainsFunc(m.continued, func(session *logpb.DepartedParticipant) bool {
+		return session.MeetingId == meeting && session.Participant == id
+	})
 }
 
 // MayHaveLost reports that a meeting is from an earlier generation, and that the log shows no end of it.

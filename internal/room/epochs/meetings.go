@@ -27,20 +27,20 @@ type Meetings struct {
 	// interrupted is set from a claim in a new era until the end that it causes is logged.
 	interrupted bool
 	// continued is what the meeting goes on with from earlier eras, as in logpb.State.
-	continued []*logpb.Former
+	continued []*logpb.DepartedParticipant
 }
 
 // Restore is the inverse of SaveTo.
 func Restore(from *logpb.State) Meetings {
 	return Meetings{
-		epoch: Epoch(from.Epoch), era: from.Era, id: MeetingID(from.Life), ended: from.Ended,
+		epoch: Epoch(from.Epoch), era: from.Era, id: MeetingID(from.MeetingId), ended: from.Ended,
 		endedIn: Epoch(from.EndedIn), endReason: from.EndReason, interrupted: from.Interrupted, continued: from.Continued,
 	}
 }
 
 // SaveTo fills in this part of a snapshot.
 func (m *Meetings) SaveTo(to *logpb.State) {
-	to.Epoch, to.Era, to.Life, to.Ended = uint64(m.epoch), m.era, uint64(m.id), m.ended
+	to.Epoch, to.Era, to.MeetingId, to.Ended = uint64(m.epoch), m.era, uint64(m.id), m.ended
 	to.EndedIn, to.EndReason, to.Interrupted, to.Continued = uint64(m.endedIn), m.endReason, m.interrupted, m.continued
 }
 
@@ -85,7 +85,7 @@ func (m *Meetings) ApplyClaim(claim *logpb.Claim, first bool) (interrupts bool) 
 	interrupts = !first && startsEra(claim) && !m.ended
 	if interrupts && !m.interrupted {
 		m.interrupted = true
-		m.ApplyContinuation(&logpb.Former{Life: uint64(m.id)})
+		m.ApplyContinuation(&logpb.DepartedParticipant{MeetingId: uint64(m.id)})
 	}
 	return interrupts
 }

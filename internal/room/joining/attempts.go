@@ -75,7 +75,7 @@ func guestHash(secret []byte, admission *clusterpb.Admission) uint64 {
 // Late returns the refusal for a join whose time is past, or else nil. Its secret has no Holder.
 func (e *Entrance) Late(secret []byte, meeting epochs.Epoch, admission *clusterpb.Admission) *signalpb.Error {
 	identity, asked := admission.GetParticipant().GetIdentity(), admission.GetAskedUs()
-	// The identity's present stay may have come from a later try than this join, and from a later wish of the application.
+	// The identity's present session may have come from a later try than this join, and from a later wish of the application.
 	present := e.present.Identified(identity).GetCredentials()
 	overtaken := time.Duration(present.GetAskedUs()-asked) * time.Microsecond
 	wantedLater := overtaken + time.Duration(admission.GetDelayUs()-present.GetDelayUs())*time.Microsecond
@@ -83,8 +83,8 @@ func (e *Entrance) Late(secret []byte, meeting epochs.Epoch, admission *clusterp
 	if refusal := e.checkPrevious(identity, admission.GetPrevious()); refusal != nil { //mutant:previous-stay
 		return refusal
 	}
-	if LeadsBack(admission.GetPass()) && e.meetings.Over(meeting) && e.meetings.GoesOn(meeting) {
-		meeting = 0 // Her pass names the meeting as it was before the new era, and would do so at every try.
+	if LeadsBack(admission.GetTransferToken()) && e.meetings.Over(meeting) && e.meetings.GoesOn(meeting) {
+		meeting = 0 // Her transfer token names the meeting as it was before the new era, and would do so at every try.
 	}
 	isGuest := func() bool { return meeting != 0 && (e.Guest(identity) != nil || e.Waited(secret, admission)) }
 	switch {
@@ -166,7 +166,7 @@ func (e *Entrance) ApplyArrivals(entry *logpb.Entry) {
 	}
 	e.noteClocks(entry)
 	if (entry.Brought != nil || entry.GetExpectsMovers()) && e.present.Version() < version.Invitations {
-		e.keepLog(entry.TimeUs, MoveLife)
+		e.keepLog(entry.TimeUs, MoveLifetime)
 	}
 	switch a, event := e.arrivals, entry.Event; {
 	case event.GetJoined() != nil:

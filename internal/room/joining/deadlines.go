@@ -7,11 +7,11 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// A kept pass, an invitation and a dropped guest's time to come back end by an entry, since the room's clock runs on in an outage.
+// A kept transfer token, an invitation and a dropped guest's time to come back end by an entry, since the room's clock runs on in an outage.
 var timed = []group{moved, invited, goneGuests}
 
-// PassDeadlines returns the entry that ends all of those whose time will be up by then, or nil if there are none.
-func (e *Entrance) PassDeadlines(then time.Duration) *logpb.Entry {
+// TransferTokenDeadlines returns the entry that ends all of those whose time will be up by then, or nil if there are none.
+func (e *Entrance) TransferTokenDeadlines(then time.Duration) *logpb.Entry {
 	isDue := func(r *record) bool { return r.lapsed(then.Microseconds()) != *r }
 	if !slices.ContainsFunc(timed, func(g group) bool { return e.people.anyIn(g, isDue) }) {
 		return nil
@@ -26,16 +26,16 @@ func (e *Entrance) ApplyDeadlines(throughUs int64) {
 
 // lapsed returns the record without what has run out by some time.
 func (r record) lapsed(us int64) record {
-	if r.pass.GetUntilUs() <= us {
-		r.pass = nil
+	if r.transferToken.GetUntilUs() <= us {
+		r.transferToken = nil
 	}
 	if leftUs := r.guestExit.GetTimeUs(); leftUs != 0 && leftUs+JoinMemory.Microseconds() <= us {
 		r.guestExit = &logpb.Exit{Identity: r.identity}
 	}
 	switch invitedUs := r.invitation.GetInvitedUs(); {
-	case invitedUs+MoveLife.Microseconds() <= us:
+	case invitedUs+MoveLifetime.Microseconds() <= us:
 		r.invitation = nil
-	case invitedUs+PassMemory.Microseconds() <= us && r.invitation.GetSeat():
+	case invitedUs+TransferTokenMemory.Microseconds() <= us && r.invitation.GetSeat():
 		r.invitation = settled(r.invitation, logpb.Invitation_FATE_OPEN)
 	}
 	return r

@@ -19,41 +19,43 @@ const departedSize = 64
 
 // Subject is a member or a departed participant.
 type Subject interface {
-	GetRulings() map[string]*logpb.Ruling
+	GetAttributeOverrides() map[string]*logpb.AttributeOverride
 	GetOverride() *logpb.Override
 	GetRejoinedAs() *signalpb.Participant
 }
 
 // DecidedSize is what the decisions about an identity take of a snapshot once it has left.
 func DecidedSize(identity string, who Subject) int {
-	if len(who.GetRulings()) == 0 && who.GetOverride() == nil && who.GetRejoinedAs() == nil {
+	if len(who.GetAttributeOverrides()) == 0 && who.GetOverride() == nil && who.GetRejoinedAs() == nil {
 		return 0
 	}
-	return departedSize + proto.Size(&logpb.Former{Identity: identity, Rulings: who.GetRulings(), Override: who.GetOverride(), RejoinedAs: who.GetRejoinedAs()})
+	return departedSize + proto.Size(&logpb.DepartedParticipant{Identity: identity, AttributeOverrides: who.GetAttributeOverrides(), Override: who.GetOverride(), RejoinedAs: who.GetRejoinedAs()})
 }
 
 // DepartedSize is the sum of DecidedSize over those who have left.
 func (e *Entrance) DepartedSize() int { return e.people.decidedSize }
 
 // hasDecisions reports whether a departed participant's next join depends on more than its having been there.
-func hasDecisions(f *logpb.Former) bool {
-	return f.Override != nil || f.RejoinedAs != nil || len(f.AdminAttributes)+len(f.Rulings)+len(f.Silenced) > 0
+func hasDecisions(f *logpb.DepartedParticipant) bool {
+	return f.Override != nil || f.RejoinedAs != nil || len(f.AdminAttributes)+len(f.AttributeOverrides)+len(f.Silenced) > 0
 }
 
 // awaySecret returns 0 unless only a time-out or a new era ended the session, which may be nil.
-func awaySecret(f *logpb.Former) uint64 { return cmp.Or(f.GetTimedOut(), f.GetInterrupted()) }
+func awaySecret(f *logpb.DepartedParticipant) uint64 {
+	return cmp.Or(f.GetTimedOut(), f.GetInterrupted())
+}
 
 func identityHash(identity string) uint64 { return HashStart(HashSecret([]byte(identity))) }
 
 // RecordOf returns what would still hold for a member once she had left.
-func RecordOf(m *logpb.Member) *logpb.Former {
-	f := &logpb.Former{
+func RecordOf(m *logpb.Member) *logpb.DepartedParticipant {
+	f := &logpb.DepartedParticipant{
 		Identity: m.Participant.GetIdentity(), IssuedUs: m.Credentials.GetIssuedUs(), ExpiresUs: m.Credentials.GetExpiresUs(),
-		AdminAttributes: map[string]string{}, AdminSetUs: m.AdminSetUs, Override: m.Override, Rulings: m.Rulings,
-		Pass: m.Credentials.GetPass(), RejoinedAs: m.RejoinedAs,
+		AdminAttributes: map[string]string{}, AdminSetUs: m.AdminSetUs, Override: m.Override, AttributeOverrides: m.AttributeOverrides,
+		TransferToken: m.Credentials.GetTransferToken(), RejoinedAs: m.RejoinedAs,
 	}
 	for _, key := range m.AdminKeys {
-		if m.Rulings[key] == nil {
+		if m.AttributeOverrides[key] == nil {
 			f.AdminAttributes[key] = m.Participant.Attributes[key]
 		}
 	}
@@ -61,7 +63,9 @@ func RecordOf(m *logpb.Member) *logpb.Former {
 }
 
 // SignedGrants returns those of the token in a record, or nil if they are forgotten.
-func SignedGrants(f *logpb.Former) *signalpb.Grants { return cmp.Or(f.Override.GetSigned(), f.Grants) }
+func SignedGrants(f *logpb.DepartedParticipant) *signalpb.Grants {
+	return cmp.Or(f.Override.GetSigned(), f.Grants)
+}
 
 // outsider reports whether a member is in only because no policy holds for those who are hidden.
 func outsider(m *logpb.Member) bool {
@@ -69,7 +73,7 @@ func outsider(m *logpb.Member) bool {
 }
 
 // insider reports whether a record, which may be nil, takes its identity past a lock and the waiting room.
-func insider(f *logpb.Former) bool {
+func insider(f *logpb.DepartedParticipant) bool {
 	admitted := !f.GetOutsider() || shown(f.Override)
 	return f != nil && !f.Removed && admitted
 }
@@ -81,10 +85,10 @@ func shown(o *logpb.Override) bool {
 }
 
 // Departure returns the record of a member's session as it would end now, for the caller to complete.
-func (e *Entrance) Departure(m *logpb.Member) *logpb.Former {
+func (e *Entrance) Departure(m *logpb.Member) *logpb.DepartedParticipant {
 	f, held := RecordOf(m), m.Credentials
-	f.Life, f.Participant, f.Outsider, f.DatesJoins = uint64(e.meetings.MeetingID()), m.Participant.GetId(), outsider(m), held.GetDatesJoins()
-	f.Continues, f.ContinuesLife, f.MayContinue, f.Unanswered = held.GetContinues(), held.GetContinuesLife(), held.GetAskedUs() == 0, unanswered(m)
+	f.MeetingId, f.Participant, f.Outsider, f.DatesJoins = uint64(e.meetings.MeetingID()), m.Participant.GetId(), outsider(m), held.GetDatesJoins()
+	f.Continues, f.ContinuesMeetingId, f.MayContinue, f.Unanswered = held.GetContinues(), held.GetContinuesMeetingId(), held.GetAskedUs() == 0, unanswered(m)
 	if m.Override == nil {
 		f.Grants = held.GetGrants()
 	}
@@ -92,7 +96,7 @@ func (e *Entrance) Departure(m *logpb.Member) *logpb.Former {
 }
 
 // ApplyDeparture takes a member who leaves, and the record of her session.
-func (e *Entrance) ApplyDeparture(m *logpb.Member, session *logpb.Former) {
+func (e *Entrance) ApplyDeparture(m *logpb.Member, session *logpb.DepartedParticipant) {
 	if !e.tracksIdentities() {
 		session.Outsider, session.Grants = false, nil
 	} else if !m.Participant.GetGrants().GetHidden() {
@@ -102,22 +106,22 @@ func (e *Entrance) ApplyDeparture(m *logpb.Member, session *logpb.Former) {
 	e.people.change(session.Identity, func(r *record) { r.last, r.archived = session, false })
 }
 
-// FormerIdentity returns the identity that had an id in one of the last visible sessions to end, or else "".
+// DepartedIdentity returns the identity that had an id in one of the last visible sessions to end, or else "".
 // A moderator decides about somebody whom her page shows, who may by then have left, or be back under a new id.
-func (e *Entrance) FormerIdentity(id uint32) string {
+func (e *Entrance) DepartedIdentity(id uint32) string {
 	if i := slices.IndexFunc(e.exits, func(exit *logpb.Exit) bool { return exit.Participant == id }); i >= 0 {
 		return e.exits[i].Identity
 	}
 	return ""
 }
 
-// ApplyOverride takes a change of the grants of an identity that is not in the room. She may not have been handed her pass yet.
+// ApplyOverride takes a change of the grants of an identity that is not in the room. She may not have been handed her transfer token yet.
 func (e *Entrance) ApplyOverride(identity string, override *logpb.Override) {
 	r := e.recall(identity)
-	r.last, r.pass = cmp.Or(proto.CloneOf(r.last), &logpb.Former{Identity: identity, Outsider: true}), proto.CloneOf(r.pass)
+	r.last, r.transferToken = cmp.Or(proto.CloneOf(r.last), &logpb.DepartedParticipant{Identity: identity, Outsider: true}), proto.CloneOf(r.transferToken)
 	r.last.Override, r.last.Grants = override, nil
-	if r.pass != nil {
-		r.pass.Pass.Decided.Override = override
+	if r.transferToken != nil {
+		r.transferToken.TransferToken.Decided.Override = override
 	}
 	e.people.put(r)
 }
@@ -133,17 +137,17 @@ func (e *Entrance) recall(identity string) record {
 }
 
 // Departed returns what holds for an identity that has left the meeting, or else nil.
-func (e *Entrance) Departed(identity string) *logpb.Former {
+func (e *Entrance) Departed(identity string) *logpb.DepartedParticipant {
 	last, attended := e.people.of(identity).last, e.people.attended
 	if last == nil && len(attended) > 0 && slices.Contains(attended, identityHash(identity)) {
 		// Its token may last for any time, and its session may follow any other.
-		return &logpb.Former{Identity: identity, ExpiresUs: math.MaxInt64, Life: math.MaxUint64}
+		return &logpb.DepartedParticipant{Identity: identity, ExpiresUs: math.MaxInt64, MeetingId: math.MaxUint64}
 	}
 	return last
 }
 
 // LastSession returns what holds for an identity that is in the meeting or has been, or else nil.
-func (e *Entrance) LastSession(identity string) *logpb.Former {
+func (e *Entrance) LastSession(identity string) *logpb.DepartedParticipant {
 	if m := e.present.Identified(identity); m != nil {
 		return e.Departure(m)
 	}
@@ -160,7 +164,7 @@ func (e *Entrance) TimedOut(secret []byte) bool {
 // RemovedWhileAway reports whether a secret's holder timed out, and was then removed.
 func (e *Entrance) RemovedWhileAway(secret []byte) bool { return e.away(secret).GetRemoved() }
 
-func (e *Entrance) away(secret []byte) *logpb.Former {
+func (e *Entrance) away(secret []byte) *logpb.DepartedParticipant {
 	if departed := e.Suspended(HashSecret(secret)); departed.GetTimedOut() != 0 && !e.meetings.Ended() {
 		return departed
 	}
@@ -171,7 +175,7 @@ func (e *Entrance) away(secret []byte) *logpb.Former {
 func MayForget(ids uint32) bool { return ids > rememberedDepartures }
 
 // RecentlyDeparted is Departed for the last to leave.
-func (e *Entrance) RecentlyDeparted(identity string) *logpb.Former {
+func (e *Entrance) RecentlyDeparted(identity string) *logpb.DepartedParticipant {
 	if r := e.people.of(identity); !r.archived {
 		return r.last
 	}

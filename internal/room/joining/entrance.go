@@ -57,12 +57,12 @@ type Entrance struct {
 
 // Restore is the inverse of SaveTo. A snapshot has a list for each group of people.
 func Restore(from *logpb.State, present Participants, meetings *epochs.Meetings) Entrance {
-	departed := len(from.Formers) + len(from.Decided) + len(from.Sleepers)
-	p := &people{byIdentity: make(map[string]*filed, departed), bySecret: make(map[uint64]string, len(from.Sleepers)), attended: from.Attended}
-	for _, f := range slices.Concat(from.Decided, from.Sleepers) {
+	departed := len(from.RecentlyDeparted) + len(from.Decided) + len(from.EarlierDeparted)
+	p := &people{byIdentity: make(map[string]*filed, departed), bySecret: make(map[uint64]string, len(from.EarlierDeparted)), attended: from.Attended}
+	for _, f := range slices.Concat(from.Decided, from.EarlierDeparted) {
 		p.change(f.Identity, func(r *record) { r.last, r.archived = f, true })
 	}
-	for _, f := range from.Formers {
+	for _, f := range from.RecentlyDeparted {
 		p.change(f.Identity, func(r *record) { r.last, r.archived = f, false })
 	}
 	for _, guest := range from.Guests {
@@ -74,8 +74,8 @@ func Restore(from *logpb.State, present Participants, meetings *epochs.Meetings)
 	for _, place := range from.Returning {
 		p.change(place.Identity, func(r *record) { r.place = place.State })
 	}
-	for _, kept := range from.Passes {
-		p.change(kept.Pass.GetParticipant().GetIdentity(), func(r *record) { r.pass = kept })
+	for _, kept := range from.TransferTokens {
+		p.change(kept.TransferToken.GetParticipant().GetIdentity(), func(r *record) { r.transferToken = kept })
 	}
 	for _, invitation := range from.Invitations {
 		p.change(invitation.Identity, func(r *record) { r.invitation = invitation })
@@ -84,22 +84,22 @@ func Restore(from *logpb.State, present Participants, meetings *epochs.Meetings)
 		p.change(removal.Identity, func(r *record) { r.removal = removal })
 	}
 	return Entrance{
-		present: present, meetings: meetings, policy: from.Policy, people: p, exits: from.StayExits, spent: from.Departed,
+		present: present, meetings: meetings, policy: from.Policy, people: p, exits: from.SessionExits, spent: from.Departed,
 		arrivals: from.Arrivals, clockSkewUs: from.ClockSkewUs, issuerAheadUs: from.IssuerAheadUs,
 	}
 }
 
 // SaveTo fills in this part of a snapshot, which then shares memory with e.
 func (e *Entrance) SaveTo(to *logpb.State) {
-	p, last := e.people, func(r *record) *logpb.Former { return r.last }
-	to.Formers, to.Decided, to.Sleepers, to.Attended = listOf(p, recent, last), listOf(p, decided, last), listOf(p, dormant, last), p.attended
+	p, last := e.people, func(r *record) *logpb.DepartedParticipant { return r.last }
+	to.RecentlyDeparted, to.Decided, to.EarlierDeparted, to.Attended = listOf(p, recent, last), listOf(p, decided, last), listOf(p, dormant, last), p.attended
 	to.Guests = listOf(p, waiting, func(r *record) *logpb.Guest { return r.guest })
 	to.GuestExits = listOf(p, goneGuests, func(r *record) *logpb.Exit { return r.guestExit })
 	to.Returning = listOf(p, returning, func(r *record) *signalpb.Guest { return &signalpb.Guest{Identity: r.identity, State: r.place} })
-	to.Passes = listOf(p, moved, func(r *record) *logpb.KeptPass { return r.pass })
+	to.TransferTokens = listOf(p, moved, func(r *record) *logpb.KeptTransferToken { return r.transferToken })
 	to.Invitations = listOf(p, invited, func(r *record) *logpb.Invitation { return r.invitation })
 	to.Removals = listOf(p, removed, func(r *record) *logpb.Removal { return r.removal })
-	to.Policy, to.StayExits, to.Departed, to.Arrivals = e.policy, e.exits, e.spent, e.arrivals
+	to.Policy, to.SessionExits, to.Departed, to.Arrivals = e.policy, e.exits, e.spent, e.arrivals
 	to.ClockSkewUs, to.IssuerAheadUs = e.clockSkewUs, e.issuerAheadUs
 }
 
@@ -113,7 +113,7 @@ func (e *Entrance) RemembersUntilUs() int64 {
 }
 
 // ApplyJoin ends all that waited for an identity, and returns the record of its last session, which may be nil.
-func (e *Entrance) ApplyJoin(identity string, token *logpb.Credentials, nowUs int64) *logpb.Former {
+func (e *Entrance) ApplyJoin(identity string, token *logpb.Credentials, nowUs int64) *logpb.DepartedParticipant {
 	e.noteToken(token, nowUs)
 	r := e.recall(identity)
 	if hash := r.last.GetInterrupted(); hash != 0 && e.arrivals != nil {
@@ -131,7 +131,7 @@ func (e *Entrance) ApplyJoin(identity string, token *logpb.Credentials, nowUs in
 func (e *Entrance) ApplyFinalEnd() {
 	e.policy, e.exits, e.people.attended = nil, nil, nil
 	e.people.changeAll(func(r *record) {
-		*r = record{identity: r.identity, pass: r.pass, invitation: r.invitation, removal: r.removal}
+		*r = record{identity: r.identity, transferToken: r.transferToken, invitation: r.invitation, removal: r.removal}
 	}, recent, decided, dormant, goneGuests, returning)
 }
 

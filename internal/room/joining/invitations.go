@@ -14,7 +14,7 @@ import (
 // No write spans two rooms, so a move's destination decides first, and logs an invitation. All that can come between
 // that and her arrival is then in the same log, and changes the invitation's fate. No two rooms' clocks are compared.
 
-// An invitation holds a seat for PassMemory, and lasts for MoveLife.
+// An invitation holds a seat for TransferTokenMemory, and lasts for MoveLifetime.
 const maxInvitations = 4 * MaxParticipants
 
 // settled returns an invitation with a fate, and without its seat. One that is nil, or admits nobody, stays as it is.
@@ -26,35 +26,37 @@ func settled(invitation *logpb.Invitation, fate logpb.Invitation_Fate) *logpb.In
 	return invitation
 }
 
-// admits reports whether an invitation, which may be nil, lets its pass in. She may have missed the answer to her first join.
+// admits reports whether an invitation, which may be nil, lets its transfer token in. She may have missed the answer to her first join.
 func admits(invitation *logpb.Invitation) bool {
 	return invitation != nil && (invitation.Fate == logpb.Invitation_FATE_OPEN || invitation.Fate == logpb.Invitation_FATE_USED)
 }
 
-func sourceHash(room string, life uint64) uint64 { return identityHash(fmt.Sprint(life, " ", room)) }
-
-// PassID names a pass that a gateway has opened, by the stay that it ended.
-func PassID(pass *logpb.Pass) uint64 {
-	return sourceHash(pass.From, pass.FromLife) + uint64(pass.Decided.GetParticipant())
+func sourceHash(room string, meetingID uint64) uint64 {
+	return identityHash(fmt.Sprint(meetingID, " ", room))
 }
 
-func passIDOf(invitation *logpb.Invitation) uint64 {
+// TransferTokenID names a transfer token that a gateway has opened, by the session that it ended.
+func TransferTokenID(transferToken *logpb.TransferToken) uint64 {
+	return sourceHash(transferToken.From, transferToken.FromMeetingId) + uint64(transferToken.Decided.GetParticipant())
+}
+
+func transferTokenIDOf(invitation *logpb.Invitation) uint64 {
 	return invitation.GetSource() + uint64(invitation.GetParticipant())
 }
 
 // Invite decides another room's question. The entry is nil if it changes nothing.
 func (e *Entrance) Invite(question *clusterpb.Invite, now time.Duration) (*logpb.Entry, *clusterpb.Invited) {
 	answer, made := &clusterpb.Invited{AskedUs: question.AskedUs}, &logpb.Invitations{}
-	source, taken := sourceHash(question.From, question.FromLife), e.seatsTaken("")
+	source, taken := sourceHash(question.From, question.FromMeetingId), e.seatsTaken("")
 	for _, mover := range question.People {
 		next := &logpb.Invitation{Identity: mover.Identity, Source: source, Participant: mover.Participant, AskedUs: question.AskedUs}
 		last, refusal := e.people.of(mover.Identity).invitation, e.CheckRemoval(mover.Identity, now)
 		switch {
 		case refusal != nil:
 		case answers(last, next):
-			refusal = checkInvitation(last, passIDOf(next))
+			refusal = checkInvitation(last, transferTokenIDOf(next))
 		case last == nil && e.people.count(invited)+len(made.Invitations) >= maxInvitations:
-			refusal = refuse(signalpb.Error_CODE_LIMIT, "%d people have been moved to the room in the last %.0f minutes", maxInvitations, MoveLife.Minutes())
+			refusal = refuse(signalpb.Error_CODE_LIMIT, "%d people have been moved to the room in the last %.0f minutes", maxInvitations, MoveLifetime.Minutes())
 		default:
 			next.Seat, refusal = e.reserveSeat(&taken, mover.Identity, mover.Grants)
 			if refusal == nil {
@@ -84,9 +86,9 @@ func answers(last, asked *logpb.Invitation) bool {
 	return last.AskedUs >= asked.AskedUs || last.Fate == logpb.Invitation_FATE_USED
 }
 
-// checkInvitation refuses a pass that an identity's invitation, which may be nil, does not admit.
-func checkInvitation(invitation *logpb.Invitation, pass uint64) *signalpb.Error {
-	switch fate, letsIn := invitation.GetFate(), admits(invitation) && passIDOf(invitation) == pass; {
+// checkInvitation refuses a transfer token that an identity's invitation, which may be nil, does not admit.
+func checkInvitation(invitation *logpb.Invitation, transferToken uint64) *signalpb.Error {
+	switch fate, letsIn := invitation.GetFate(), admits(invitation) && transferTokenIDOf(invitation) == transferToken; {
 	case letsIn: //mutant:invitation
 		return nil
 	case fate == logpb.Invitation_FATE_USED, fate == logpb.Invitation_FATE_OVERTAKEN:
@@ -95,12 +97,12 @@ func checkInvitation(invitation *logpb.Invitation, pass uint64) *signalpb.Error 
 	return NotInvited()
 }
 
-// NotInvited turns away somebody whose pass has no invitation.
+// NotInvited turns away somebody whose transfer token has no invitation.
 func NotInvited() *signalpb.Error {
 	return refuse(signalpb.Error_CODE_FORBIDDEN, "the meeting that you were moved to has ended, or no longer expects you")
 }
 
-// KeepsInvitations reports whether anybody may yet come with a pass.
+// KeepsInvitations reports whether anybody may yet come with a transfer token.
 func (e *Entrance) KeepsInvitations() bool { return e.people.count(invited) > 0 }
 
 // ApplyInvitations takes the entry of Invite.
@@ -124,9 +126,9 @@ func (e *Entrance) ApplyRevocation(throughUs int64) {
 // afterJoin settles an identity's invitation, which may be nil, unless its client has only joined again by itself.
 func afterJoin(invitation *logpb.Invitation, credentials *logpb.Credentials) *logpb.Invitation {
 	switch {
-	case credentials.GetPass() == passIDOf(invitation):
+	case credentials.GetTransferToken() == transferTokenIDOf(invitation):
 		return settled(invitation, logpb.Invitation_FATE_USED)
-	case credentials.GetContinuesLife() == 0:
+	case credentials.GetContinuesMeetingId() == 0:
 		return settled(invitation, logpb.Invitation_FATE_OVERTAKEN)
 	}
 	return invitation

@@ -13,7 +13,7 @@ import (
 
 // ApplyLegacyDeparture forgets those who left earliest. The first release logged nothing of the token, and so had nothing to remember.
 func (e *Entrance) ApplyLegacyDeparture(m *logpb.Member, timedOut uint64) {
-	if m.Credentials.GetExpiresUs() == 0 && len(m.AdminKeys)+len(m.Rulings) == 0 && m.Override == nil {
+	if m.Credentials.GetExpiresUs() == 0 && len(m.AdminKeys)+len(m.AttributeOverrides) == 0 && m.Override == nil {
 		return
 	}
 	if e.people.count(recent) == rememberedDepartures {

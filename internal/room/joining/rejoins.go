@@ -34,7 +34,7 @@ func (e *Entrance) whyOver(meeting epochs.Epoch) *signalpb.Error {
 }
 
 // Suspended returns a secret's session, if only a time-out or a new era has ended that.
-func (e *Entrance) Suspended(secretHash []byte) *logpb.Former {
+func (e *Entrance) Suspended(secretHash []byte) *logpb.DepartedParticipant {
 	if last := e.people.of(e.people.bySecret[HashStart(secretHash)]).last; awaySecret(last) != 0 {
 		return last
 	}
@@ -57,11 +57,11 @@ func unanswered(m *logpb.Member) bool {
 
 // yields reports whether a session gives way to a join that continues an earlier one. It does if it may be that
 // client's own, whose answer was lost, or if it continues one from a still earlier meeting. Ids begin again in each log.
-func (e *Entrance) yields(session *logpb.Former, previous *signalpb.PreviousStay) bool {
+func (e *Entrance) yields(session *logpb.DepartedParticipant, previous *signalpb.PreviousStay) bool {
 	// A guest's epoch may be above the id of her own meeting.
-	alike := session.ContinuesLife == previous.Life || previous.Participant == 0 && e.meetings.MeetingAt(epochs.Epoch(session.ContinuesLife)) == e.meetings.MeetingAt(epochs.Epoch(previous.Life))
-	if session.ContinuesLife != 0 && previous.Life != 0 && !alike {
-		return session.ContinuesLife < previous.Life
+	alike := session.ContinuesMeetingId == previous.Life || previous.Participant == 0 && e.meetings.MeetingAt(epochs.Epoch(session.ContinuesMeetingId)) == e.meetings.MeetingAt(epochs.Epoch(previous.Life))
+	if session.ContinuesMeetingId != 0 && previous.Life != 0 && !alike {
+		return session.ContinuesMeetingId < previous.Life
 	}
 	return session.Unanswered && (session.MayContinue || session.Continues == Continued(previous))
 }
@@ -77,8 +77,8 @@ func (e *Entrance) checkPrevious(identity string, previous *signalpb.PreviousSta
 	if previous.Participant == 0 { // A guest names her meeting by any of its epochs.
 		meeting = uint64(e.meetings.MeetingAt(epochs.Epoch(meeting)))
 	}
-	if last.GetLife() != 0 && meeting != 0 {
-		order = cmp.Compare(last.Life, meeting)
+	if last.GetMeetingId() != 0 && meeting != 0 {
+		order = cmp.Compare(last.MeetingId, meeting)
 	}
 	if order == 0 && last.GetParticipant() != 0 && previous.Participant != 0 {
 		order = cmp.Compare(last.Participant, previous.Participant)
@@ -105,7 +105,7 @@ func (e *Entrance) checkPrevious(identity string, previous *signalpb.PreviousSta
 
 // ApplyRecovery takes a session that a new era had lost. It turns away late copies of that session's own join, and keeps
 // the log for a while. If the meeting ended and its log went, a latecomer would start it again.
-func (e *Entrance) ApplyRecovery(session *logpb.Former, nowUs int64) {
+func (e *Entrance) ApplyRecovery(session *logpb.DepartedParticipant, nowUs int64) {
 	e.meetings.ApplyContinuation(session)
 	e.noteEnded(session.Interrupted) //mutant:recovered-secret
 	e.keepLog(nowUs, RecoveryTime)

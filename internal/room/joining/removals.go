@@ -36,9 +36,9 @@ func (e *Entrance) ApplyRemoval(identity string, held HeldToken, nowUs int64) {
 		CutoffUs:  max(e.Cutoff(held, nowUs), r.removal.GetCutoffUs()),
 		ExpiresUs: max(min(expiresUs, untilUs), r.removal.GetExpiresUs()),
 	}
-	r.place, r.pass, r.invitation = 0, nil, settled(r.invitation, logpb.Invitation_FATE_REVOKED)
+	r.place, r.transferToken, r.invitation = 0, nil, settled(r.invitation, logpb.Invitation_FATE_REVOKED)
 	if out := proto.CloneOf(r.last); out != nil {
-		out.Removed, out.Life, out.Override = true, uint64(e.meetings.MeetingID()), nil
+		out.Removed, out.MeetingId, out.Override = true, uint64(e.meetings.MeetingID()), nil
 		if e.tracksIdentities() {
 			out.Grants = SignedGrants(r.last)
 		}

@@ -10,7 +10,7 @@ import (
 // holdsSeat reports whether a seat is kept for an identity that was admitted, invited or shown, or is returning, and has yet to join.
 func (r record) holdsSeat() bool {
 	asGuest := r.admittedGuest() && !r.guest.Grants.GetHidden()
-	forStage := r.staysHere() && visible(r.pass.Pass)
+	forStage := r.staysHere() && visible(r.transferToken.TransferToken)
 	return asGuest || forStage || r.place == signalpb.Guest_STATE_ADMITTED || r.invitation.GetSeat()
 }
 
@@ -20,15 +20,15 @@ func (r record) admittedGuest() bool {
 
 // staysHere reports whether an identity is being shown or hidden in this meeting.
 func (r record) staysHere() bool {
-	return r.pass != nil && r.pass.Pass.To == "" && r.pass.Pass.FromLife == r.last.GetLife()
+	return r.transferToken != nil && r.transferToken.TransferToken.To == "" && r.transferToken.TransferToken.FromMeetingId == r.last.GetMeetingId()
 }
 
-// visible reports whether the holder of a pass will be in the roster.
-func visible(pass *logpb.Pass) bool {
-	if change := pass.Decided.GetOverride().GetChange(); change != nil && change.Hidden != nil {
+// visible reports whether the holder of a transfer token will be in the roster.
+func visible(transferToken *logpb.TransferToken) bool {
+	if change := transferToken.Decided.GetOverride().GetChange(); change != nil && change.Hidden != nil {
 		return !*change.Hidden
 	}
-	return !pass.Grants.GetHidden()
+	return !transferToken.Grants.GetHidden()
 }
 
 // SeatsHeld counts those that are kept for others than one identity.

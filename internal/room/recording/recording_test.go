@@ -19,10 +19,10 @@ func TestNoRecordingIsForgottenBeforeItIsOver(t *testing.T) {
 		l = l.With(l.Report(&adminpb.RecorderReport{Holder: uint64(i + 1), Id: id, Capturing: true}))
 		l = l.With(Stop(l.Find(id)))
 	}
-	if len(l) != maxListed || l[5].SealedUrl != nil || Overdue(l[5], finishPatience) != nil {
+	if len(l) != maxListed || l[5].SealedUrl != nil || Overdue(l[5], finishTimeout) != nil {
 		t.Fatalf("there are %d recordings, among them %v", len(l), l[5])
 	}
-	l = l.With(Overdue(l[5], finishPatience+time.Second))
+	l = l.With(Overdue(l[5], finishTimeout+time.Second))
 	if l[5].Shown.State != Failed || l.CheckSpace(nil) != nil {
 		t.Fatalf("after a day, one is %v", l[5])
 	}

@@ -14,10 +14,10 @@ const (
 	// maxFalseStarts is how many recorders may give up on a recording that has never been active, as with
 	// a wrong stream key. One that has been active is tried again for as long as it is wanted.
 	maxFalseStarts = 5
-	// vacantPatience is how long a recording may lack a recorder before that is its problem.
-	vacantPatience = 5 * time.Second
-	// finishPatience is how long after its stop a recording fails, so that its room's log can go.
-	finishPatience = 24 * time.Hour
+	// vacantTimeout is how long a recording may lack a recorder before that is its problem.
+	vacantTimeout = 5 * time.Second
+	// finishTimeout is how long after its stop a recording fails, so that its room's log can go.
+	finishTimeout = 24 * time.Hour
 )
 
 // Report returns the entry that a recorder's report comes to, or nil if it changes nothing.
@@ -116,9 +116,9 @@ func Overdue(r *logpb.Recording, now time.Duration) *logpb.Entry {
 			shown.State, r.Part = Finishing, 0 // No part has anything to finish.
 		case shown.State == Finishing && r.Part == 0:
 			shown.State, shown.Problem = Failed, cmp.Or(shown.Problem, problemNeverTaken)
-		case shown.State == Finishing && now > time.Duration(shown.Stopped.AsTime().UnixNano())+finishPatience:
+		case shown.State == Finishing && now > time.Duration(shown.Stopped.AsTime().UnixNano())+finishTimeout:
 			shown.State, shown.Problem = Failed, "no recorder finished the recording within a day: "+cmp.Or(shown.Problem, noRecorder)
-		case Vacant(r) && now > time.Duration(r.ChangedUs)*time.Microsecond+vacantPatience:
+		case Vacant(r) && now > time.Duration(r.ChangedUs)*time.Microsecond+vacantTimeout:
 			shown.Problem = noRecorder
 		}
 	})

@@ -20,24 +20,24 @@ func describeSessions(s *room.State, entry *logpb.Entry) {
 	}
 	for _, m := range members {
 		session := room.SessionOf(m)
-		session.Life, entry.Stays = uint64(s.MeetingID()), append(entry.Stays, session)
+		session.MeetingId, entry.EndedSessions = uint64(s.MeetingID()), append(entry.EndedSessions, session)
 	}
 }
 
 // sessionNews is what a record says of sessions.
 type sessionNews struct {
-	ended           []*logpb.Stay
+	ended           []*logpb.EndedSession
 	joined, granted uint32
 	endsMeeting     bool
 }
 
 func sessionNewsOf(entry *logpb.Entry) *sessionNews {
 	switch event, held := entry.GetEvent(), entry.GetCredentials(); {
-	case len(entry.GetStays()) > 0, event.GetEnded() != nil:
-		return &sessionNews{ended: entry.Stays, endsMeeting: event.GetEnded() != nil}
+	case len(entry.GetEndedSessions()) > 0, event.GetEnded() != nil:
+		return &sessionNews{ended: entry.EndedSessions, endsMeeting: event.GetEnded() != nil}
 	case event.GetLeft() != nil:
 		// Older builds logged no more than this.
-		return &sessionNews{ended: []*logpb.Stay{{Participant: event.GetLeft().Participant, SecretHash: held.GetSecretHash(), Grants: held.GetGrants()}}}
+		return &sessionNews{ended: []*logpb.EndedSession{{Participant: event.GetLeft().Participant, SecretHash: held.GetSecretHash(), Grants: held.GetGrants()}}}
 	case event.GetJoined() != nil, event.GetGranted() != nil:
 		return &sessionNews{joined: event.GetJoined().GetId(), granted: event.GetGranted().GetParticipant()}
 	}
@@ -55,8 +55,8 @@ func (j *Journal) Session(secret []byte, meeting epochs.Epoch, after, through ui
 			continue
 		}
 		for _, session := range news.ended {
-			later := meeting != 0 && epochs.MeetingID(session.Life).Follows(meeting)
-			mayBeLater := session.Life == 0 && pastEnd // One that an older build logged names no meeting.
+			later := meeting != 0 && epochs.MeetingID(session.MeetingId).Follows(meeting)
+			mayBeLater := session.MeetingId == 0 && pastEnd // One that an older build logged names no meeting.
 			if later || mayBeLater || joining.HashStart(session.SecretHash) != joining.HashStart(hash) {
 				continue
 			}

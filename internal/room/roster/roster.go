@@ -56,9 +56,9 @@ func New(from *signalpb.Roster) Roster {
 }
 
 // At returns the roster as a message.
-func (r *Roster) At(life, position uint64) *signalpb.Roster {
+func (r *Roster) At(meetingID, position uint64) *signalpb.Roster {
 	return &signalpb.Roster{
-		Life: life, Position: position, Metadata: r.Metadata, Policy: r.Policy,
+		Life: meetingID, Position: position, Metadata: r.Metadata, Policy: r.Policy,
 		Participants: slices.Clone(r.Participants), Tracks: slices.Clone(r.Tracks), Recordings: slices.Clone(r.Recordings),
 	}
 }

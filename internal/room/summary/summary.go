@@ -1,4 +1,4 @@
-// Package summary says how somebody's call has gone. Owners measure a stay in
+// Package summary says how somebody's call has gone. Owners measure a session in
 // tallies, which add up in the room's log, and find the cause of each freeze that its client reports.
 package summary
 
@@ -19,7 +19,7 @@ const maxPaths, maxListed = 4, 5
 // MaxDevice is in bytes.
 const MaxDevice = 120
 
-// Sum returns the tally of two parts of a stay, of which either may be nil. It changes neither.
+// Sum returns the tally of two parts of a session, of which either may be nil. It changes neither.
 func Sum(a, b *logpb.Tally) *logpb.Tally {
 	return &logpb.Tally{
 		MeasuredMs:    a.GetMeasuredMs() + b.GetMeasuredMs(),
@@ -81,7 +81,7 @@ func spanOf(f *signalpb.Freeze) Span {
 	return Span{from, from + time.Duration(f.LengthMs)*time.Millisecond}
 }
 
-// Of returns the summary of a stay until now, from what the log has of it and what its owner has measured since.
+// Of returns the summary of a session until now, from what the log has of it and what its owner has measured since.
 func Of(m *logpb.Member, unlogged *logpb.Tally, now time.Duration) *signalpb.Summary {
 	t := Sum(m.Tally, unlogged)
 	s := &signalpb.Summary{

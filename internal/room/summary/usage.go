@@ -14,7 +14,7 @@ import (
 // A log cannot take every byte as it passes, so it takes a count and a rate. After a crash that rate stands for what
 // was not logged. An owner logs again whenever that forecast has become wrong. journal/usage.md has the options.
 const (
-	// A forecast is wrong when it misses by more than this share of the stay's bytes, and by more than leastError.
+	// A forecast is wrong when it misses by more than this share of the session's bytes, and by more than leastError.
 	toleratedError, leastError = 0.004, 4000
 	// idleRate, in bytes a second, is more than the reports of somebody who has no media. Those alone are not worth a write.
 	idleRate = 1000
@@ -25,7 +25,7 @@ const (
 // Bytes are a person's, from her and to her.
 type Bytes struct{ Uplink, Downlink uint64 }
 
-// CountBytes adds the bytes of an interval to the part of a stay that follows the logged one.
+// CountBytes adds the bytes of an interval to the part of a session that follows the logged one.
 func CountBytes(logged, unlogged *logpb.Tally, more Bytes, interval Span) {
 	before := cmp.Or(unlogged.Usage, logged.GetUsage())
 	counted := &logpb.Usage{
@@ -51,7 +51,7 @@ func nextRate(rate, bytes uint64, elapsed time.Duration) uint64 {
 	return uint64(float64(bytes) / elapsed.Seconds())
 }
 
-// sumUsage takes two parts of a stay in their order.
+// sumUsage takes two parts of a session in their order.
 func sumUsage(a, b *logpb.Usage) *logpb.Usage {
 	if a == nil || b == nil {
 		return cmp.Or(a, b)

@@ -33,8 +33,8 @@ var streams = map[string]func(*rand.Rand) func() uint64{
 	},
 }
 
-// playStay has owners count a stream as they do, and crash at some seconds. It returns the true bytes, the counted ones, and the number of writes.
-func playStay(next func() uint64, seconds int, crashes map[int]bool) (truth, counted uint64, writes int) {
+// playSession has owners count a stream as they do, and crash at some seconds. It returns the true bytes, the counted ones, and the number of writes.
+func playSession(next func() uint64, seconds int, crashes map[int]bool) (truth, counted uint64, writes int) {
 	var logged *logpb.Tally
 	unlogged, lastWrite := new(logpb.Tally), 0
 	for second := 1; second <= seconds; second++ {
@@ -52,20 +52,20 @@ func playStay(next func() uint64, seconds int, crashes map[int]bool) (truth, cou
 	return truth, Sum(logged, unlogged).Usage.Downlink, writes
 }
 
-func TestAStayOfTenMinutesIsCountedWithinOnePercentThroughCrashes(t *testing.T) {
-	const seconds, stays = 600, 1000
+func TestASessionOfTenMinutesIsCountedWithinOnePercentThroughCrashes(t *testing.T) {
+	const seconds, sessions = 600, 1000
 	for name, stream := range streams {
 		worst, allWrites := 0.0, 0
-		for seed := range uint64(stays) {
+		for seed := range uint64(sessions) {
 			r := rand.New(rand.NewPCG(seed, 1))
-			truth, counted, writes := playStay(stream(r), seconds, map[int]bool{1 + r.IntN(seconds): true, 1 + r.IntN(seconds): true})
+			truth, counted, writes := playSession(stream(r), seconds, map[int]bool{1 + r.IntN(seconds): true, 1 + r.IntN(seconds): true})
 			miss := math.Abs(float64(counted) - float64(truth))
 			if miss > 0.01*float64(truth) && miss > 30_000 {
 				t.Fatalf("%s, seed %d: %d bytes are counted as %d", name, seed, truth, counted)
 			}
 			worst, allWrites = max(worst, miss/float64(truth)), allWrites+writes
 		}
-		t.Logf("%s: the worst stay is %.2f%% out, and a stay takes %d writes", name, 100*worst, allWrites/stays)
+		t.Logf("%s: the worst stay is %.2f%% out, and a stay takes %d writes", name, 100*worst, allWrites/sessions)
 	}
 }
 
@@ -80,7 +80,7 @@ func TestNoTimeIsEstimatedTwiceOrWithoutAnOwner(t *testing.T) {
 }
 
 func TestReportsAloneAreNeverLogged(t *testing.T) {
-	if _, _, writes := playStay(func() uint64 { return 200 }, 3600, nil); writes > 0 {
+	if _, _, writes := playSession(func() uint64 { return 200 }, 3600, nil); writes > 0 {
 		t.Errorf("an hour without media takes %d writes", writes)
 	}
 }

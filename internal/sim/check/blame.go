@@ -82,7 +82,7 @@ func (t *trial) blame(g gap) (fault int, limit time.Duration) {
 		fault = i
 	}
 	if fault == noFault && g.To < t.measured.From {
-		return fault, Never // The warm-up has its own patience.
+		return fault, Never // The warm-up has its own timeout.
 	}
 	var stolen time.Duration
 	if fault != noFault && len(t.injections[fault]) > 0 {

@@ -9,9 +9,9 @@ import (
 // meeting is one use of a room's name. Ids and positions mean something only within it.
 type meeting struct {
 	room *Room
-	// life is its first epoch, and all epochs before the next one's are its own.
+	// meetingID is its first epoch, and all epochs before the next one's are its own.
 	// It is 0 until a roster or the log has told it.
-	life uint64
+	meetingID uint64
 	// seen is when it first showed.
 	seen time.Duration
 	ledger
@@ -19,22 +19,22 @@ type meeting struct {
 	sources map[uint32]*Source // By track.
 }
 
-func (r *Room) newMeeting(life uint64, now time.Duration) *meeting {
-	return &meeting{room: r, life: life, seen: now, members: map[uint32]*Participant{}, sources: map[uint32]*Source{}}
+func (r *Room) newMeeting(meetingID uint64, now time.Duration) *meeting {
+	return &meeting{room: r, meetingID: meetingID, seen: now, members: map[uint32]*Participant{}, sources: map[uint32]*Source{}}
 }
 
-func (r *Room) search(life uint64) (int, bool) {
-	return slices.BinarySearchFunc(r.meetings, life, func(m *meeting, life uint64) int { return cmp.Compare(m.life, life) })
+func (r *Room) search(meetingID uint64) (int, bool) {
+	return slices.BinarySearchFunc(r.meetings, meetingID, func(m *meeting, meetingID uint64) int { return cmp.Compare(m.meetingID, meetingID) })
 }
 
 // began notes a meeting's first epoch. Servers of the first release tell none.
-func (r *Room) began(life uint64, now time.Duration) {
-	switch i, known := r.search(life); {
-	case known || life == 0:
-	case r.meetings[0].life == 0:
-		r.meetings[0].life = life
+func (r *Room) began(meetingID uint64, now time.Duration) {
+	switch i, known := r.search(meetingID); {
+	case known || meetingID == 0:
+	case r.meetings[0].meetingID == 0:
+		r.meetings[0].meetingID = meetingID
 	default:
-		r.meetings = slices.Insert(r.meetings, i, r.newMeeting(life, now))
+		r.meetings = slices.Insert(r.meetings, i, r.newMeeting(meetingID, now))
 	}
 }
 
@@ -53,19 +53,19 @@ func (p *Participant) mayHaveTimedOut(by time.Duration) bool {
 	return slices.ContainsFunc(p.detached, func(s Span) bool { return s.From >= p.resumed && min(s.To, by)-s.From >= longAbsence })
 }
 
-// judgeMeetings holds each stay to one meeting, and each meeting to last while anybody is in it.
+// judgeMeetings holds each session to one meeting, and each meeting to last while anybody is in it.
 func (r *Room) judgeMeetings() {
 	for i, m := range r.meetings[:len(r.meetings)-1] {
 		next := r.meetings[i+1]
 		for _, p := range m.members {
 			for _, h := range p.handoffs {
-				if h.epoch >= next.life && h.stayed {
-					p.found(OrderFork, h.noticed, "its stay began in the meeting of epoch %s, and went on in that of epoch %s", epochName(m.life), epochName(r.meetingOf(h.epoch).life))
+				if h.epoch >= next.meetingID && h.stayed {
+					p.found(OrderFork, h.noticed, "its stay began in the meeting of epoch %s, and went on in that of epoch %s", epochName(m.meetingID), epochName(r.meetingOf(h.epoch).meetingID))
 					break
 				}
 			}
 			if _, gone := m.gone[p.id]; !gone && !m.ended && !p.leaving && !p.exempt && !p.mayHaveTimedOut(next.seen) && next.seen-longAbsence < p.session.To {
-				p.found(LostAckedChange, next.seen, "it was in the meeting of epoch %s when that of epoch %s took its place", epochName(m.life), epochName(next.life))
+				p.found(LostAckedChange, next.seen, "it was in the meeting of epoch %s when that of epoch %s took its place", epochName(m.meetingID), epochName(next.meetingID))
 			}
 		}
 	}

@@ -30,7 +30,7 @@ func nextMeeting(s *stage, newLog bool) map[uint32]*check.Participant {
 		s.commit(&signalpb.Event{Kind: &signalpb.Event_Moved{Moved: &signalpb.Moved{Epoch: s.epoch, Started: true}}})
 	}
 	last := s.people
-	s.life, s.earlier, s.source = s.epoch, s.earlier+1, nil
+	s.meetingID, s.earlier, s.source = s.epoch, s.earlier+1, nil
 	s.people, s.counters = map[uint32]*check.Participant{}, map[uint32]uint64{}
 	return last
 }

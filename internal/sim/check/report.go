@@ -39,7 +39,7 @@ type Figures struct {
 	Faults            []FaultReport `json:"faults"`
 	Pooled            []Pooled      `json:"pooled,omitempty"`
 	StaleEpochDropped uint64        `json:"stale_epoch_dropped"`
-	SlotsRolled       uint64        `json:"slots_rolled"`
+	SSRCChanges       uint64        `json:"slots_rolled"`
 
 	Join      Distribution `json:"join_ms"`
 	ChangeAck Distribution `json:"change_ack_ms"`
@@ -246,7 +246,7 @@ func (g *GroupSummary) figures(duration time.Duration, timeline Timeline) Figure
 	figures := Figures{
 		Faults:                []FaultReport{},
 		StaleEpochDropped:     n[staleDropped],
-		SlotsRolled:           n[slotsRolled],
+		SSRCChanges:           n[ssrcChanges],
 		Join:                  g.Join.Distribution(),
 		ChangeAck:             g.ChangeAck.Distribution(),
 		CalmAck:               g.CalmAck.Distribution(),

@@ -53,16 +53,16 @@ type stage struct {
 	now   time.Duration
 	log   *logpb.Log
 	epoch uint64
-	// life is the meeting's first epoch, and earlier counts the meetings before it.
-	life     uint64
-	earlier  int
-	worker   string
-	counters map[uint32]uint64
-	ssrc     uint32
-	index    uint64
-	srtp     *srtp.Context
-	key      bool // The next frame is a keyframe.
-	layer    int
+	// meetingID is the meeting's first epoch, and earlier counts the meetings before it.
+	meetingID uint64
+	earlier   int
+	worker    string
+	counters  map[uint32]uint64
+	ssrc      uint32
+	index     uint64
+	srtp      *srtp.Context
+	key       bool // The next frame is a keyframe.
+	layer     int
 }
 
 func newStage(t *testing.T, options ...func(*scenario.Group)) *stage {
@@ -74,7 +74,7 @@ func newStage(t *testing.T, options ...func(*scenario.Group)) *stage {
 	s := &stage{
 		t: t, scenario: &scenario.Scenario{Duration: 20 * time.Second, Groups: []scenario.Group{group}},
 		people: map[uint32]*check.Participant{}, counters: map[uint32]uint64{},
-		now: start - time.Second, log: &logpb.Log{Room: "r", First: 1}, life: 1, ssrc: videoSSRC, index: 65000, key: true,
+		now: start - time.Second, log: &logpb.Log{Room: "r", First: 1}, meetingID: 1, ssrc: videoSSRC, index: 65000, key: true,
 		timeline: check.Timeline{NoQuorum: [][]check.Span{nil}},
 	}
 	s.run = check.NewRun(s.scenario, origin)
@@ -142,7 +142,7 @@ func (s *stage) tell(e *signalpb.Event) {
 }
 
 func (s *stage) roster() *signalpb.Roster {
-	roster := &signalpb.Roster{Position: s.position(), Life: s.life}
+	roster := &signalpb.Roster{Position: s.position(), Life: s.meetingID}
 	for id := range s.people {
 		roster.Participants = append(roster.Participants, &signalpb.Participant{Id: id})
 	}

@@ -73,7 +73,7 @@ const (
 	keyframesSent
 	bytesReceived
 	staleDropped
-	slotsRolled
+	ssrcChanges
 	unauthenticated
 	overflowed
 	logsAudited

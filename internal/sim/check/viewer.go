@@ -415,17 +415,17 @@ func (p *Participant) countPaused(now time.Duration) {
 }
 
 // unfed names a stream that has gone without a usable frame for longer than
-// patience, or with none, that is not flowing. A worker may rightly pause
+// timeout, or with none, that is not flowing. A worker may rightly pause
 // video on a narrow downlink, so there any one stream will do. The warm-up asks
 // only that each has had a frame, since on a lossy link some stream is always late.
-func (p *Participant) unfed(now, patience time.Duration) string {
+func (p *Participant) unfed(now, timeout time.Duration) string {
 	var hungry *watch
 	flowing, begun := false, now >= p.room.run.Measured().From
 	for _, in := range p.inflows {
 		switch w := p.watchOf(in); {
 		case w.due != in, w.paused && !begun:
-		case in.screen != nil && !w.fed && patience > 0 && now-w.since < patience+screenSending:
-		case begun && now-w.waitingSince() >= max(patience, noticeableGap) || patience == 0 && !w.fed:
+		case in.screen != nil && !w.fed && timeout > 0 && now-w.since < timeout+screenSending:
+		case begun && now-w.waitingSince() >= max(timeout, noticeableGap) || timeout == 0 && !w.fed:
 			hungry = w
 		default:
 			flowing = true

@@ -116,7 +116,7 @@ func (g *generator) Start(job Job, _ *struct{}) (err error) {
 		g.rooms[plan.Name] = r
 		people, packets = people+plan.Size, packets+signallingRate(plan, r.group)
 		rate := packetRate(plan, r.group)
-		if r.patience == poll.MostPatience {
+		if r.readDelay == poll.MaxReadDelay {
 			rate /= 2 // Packets in batches cost less, and a loop that reads them may be busier without being late.
 		} else {
 			g.tick = nearTick

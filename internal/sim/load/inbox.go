@@ -12,19 +12,19 @@ import (
 const (
 	// readMargin is the part of a path's delay that is left for a loop that comes late to a socket.
 	readMargin = 8 * time.Millisecond
-	// routinePatience is how many times as long routine media may then wait for its client.
-	routinePatience = 3
+	// routineDelayFactor is how many times as long routine media may then wait for its client.
+	routineDelayFactor = 3
 )
 
-// patienceOf is how long a group's datagrams may wait to be read.
+// readDelayOf is how long a group's datagrams may wait to be read.
 // Faults that act on datagrams as they arrive need them at once.
-func patienceOf(played *scenario.Scenario, group *scenario.Group) time.Duration {
+func readDelayOf(played *scenario.Scenario, group *scenario.Group) time.Duration {
 	for _, f := range played.Faults {
 		if f.Do == scenario.Congest || f.Do == scenario.Isolate && f.From == scenario.FromClients {
 			return 0
 		}
 	}
-	return min(max(group.Network.Delay-readMargin, 0), poll.MostPatience)
+	return min(max(group.Network.Delay-readMargin, 0), poll.MaxReadDelay)
 }
 
 // inbox holds the datagrams on their way to a client.
@@ -35,8 +35,8 @@ func patienceOf(played *scenario.Scenario, group *scenario.Group) time.Duration 
 type inbox struct {
 	mu sync.Mutex
 	queue
-	patience time.Duration
-	streams  []streamPosition
+	readDelay time.Duration
+	streams   []streamPosition
 }
 
 // streamPosition is the last RTP packet of a stream that was not lost.
@@ -51,7 +51,7 @@ func (in *inbox) put(datagram []byte, p passage) {
 	defer in.mu.Unlock()
 	deadline := p.lands
 	if in.routine(datagram) {
-		deadline += in.patience
+		deadline += in.readDelay
 	}
 	in.add(datagram, p, deadline)
 }

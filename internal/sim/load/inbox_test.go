@@ -27,7 +27,7 @@ func TestOnlyRoutineMediaWaitsInAnInbox(t *testing.T) {
 	} {
 		var now time.Duration
 		var handed, dated []time.Duration
-		in, alarms := &inbox{patience: 32 * ms}, &timers{}
+		in, alarms := &inbox{readDelay: 32 * ms}, &timers{}
 		in.alarm = &timer{timers: alarms, f: func() {
 			in.catchUp(now, func(_ []byte, p passage) {
 				handed, dated = append(handed, now), append(dated, p.lands)

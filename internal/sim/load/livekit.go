@@ -31,7 +31,7 @@ type witness struct {
 func (r *room) witness(m *signalpb.ServerMessage) {
 	w, roster := &r.known, m.GetAttached().GetRoster()
 	if roster != nil {
-		w.meeting.Store(&model.Meeting{Name: r.plan.Name, Life: roster.Life})
+		w.meeting.Store(&model.Meeting{Name: r.plan.Name, MeetingID: roster.Life})
 		w.epoch.Store(m.Epoch)
 	}
 	note := func(t *signalpb.Track) {

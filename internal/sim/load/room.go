@@ -24,8 +24,8 @@ type room struct {
 	sizes  []int // Of a camera's layers.
 	// cameraBitrate is the sum over those layers.
 	cameraBitrate int
-	// patience is how long datagrams may wait; see inbox.
-	patience time.Duration
+	// readDelay is how long datagrams may wait; see inbox.
+	readDelay time.Duration
 	// absences are the faults that take its people off the network.
 	absences []scenario.Fault
 	// blocked has the addresses that they cannot exchange datagrams with.
@@ -49,7 +49,7 @@ func (g *generator) newRoom(plan scenario.Room) *room {
 	group := &g.job.Scenario.Groups[plan.Group]
 	r := &room{
 		g: g, plan: plan, group: group, record: g.record.NewRoom(plan),
-		sizes: frameSizes(group.Media), patience: patienceOf(g.job.Scenario, group), silent: plan.Media.Kind == scenario.None,
+		sizes: frameSizes(group.Media), readDelay: readDelayOf(g.job.Scenario, group), silent: plan.Media.Kind == scenario.None,
 		random: rand.New(rand.NewPCG(plan.Seed, ^uint64(0))),
 		seats:  make([]*person, plan.Size), floor: make([]*capture, plan.Talkers),
 	}

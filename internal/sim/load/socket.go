@@ -166,7 +166,7 @@ func (p *person) openSocket() (s *socket, err error) {
 	r, s := p.room, &socket{p: p}
 	network, l := r.group.Network, p.loop
 	alarm := func(f func()) *timer { return &timer{timers: &l.alarms, f: f} }
-	s.inbox.patience = routinePatience * r.patience
+	s.inbox.readDelay = routineDelayFactor * r.readDelay
 	s.inbox.alarm, s.outbox.alarm = alarm(func() { s.inbox.catchUp(l.rung, s.deliver) }), alarm(s.advance)
 	if network.Impaired() {
 		s.up = newPath(network, p.seed, upStream)
@@ -177,13 +177,13 @@ func (p *person) openSocket() (s *socket, err error) {
 	if r.group.Paced && p.seat < r.plan.Cameras || p.seat < r.plan.Screens {
 		s.pacer = &pacer{send: s.launch, alarm: alarm(s.advance)}
 	}
-	s.udp, err = l.poller.Open(r.g.address, r.patience, s.arrive)
+	s.udp, err = l.poller.Open(r.g.address, r.readDelay, s.arrive)
 	return s, err
 }
 
 func (s *socket) arrive(datagram []byte, from netip.AddrPort, at time.Duration) {
 	r, l := s.p.room, s.p.loop
-	l.waited = max(l.waited, l.polled-at-r.patience)
+	l.waited = max(l.waited, l.polled-at-r.readDelay)
 	size, p := len(datagram), passage{peer: from, lands: at}
 	// The checker has to decrypt each packet to learn its index, so the client is spared doing that again.
 	plain, index, authentic := s.p.record.Reaches(datagram, at, &l.scratch)

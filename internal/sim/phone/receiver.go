@@ -14,8 +14,8 @@ import (
 
 const (
 	receiverSSRC = 1 << 30
-	// A decoder asks for a keyframe when a stream jumps by more than maxJump, and every keyframePatience while it needs one.
-	maxJump, keyframePatience = 1000, 200 * time.Millisecond
+	// A decoder asks for a keyframe when a stream jumps by more than maxJump, and every keyframeTimeout while it needs one.
+	maxJump, keyframeTimeout = 1000, 200 * time.Millisecond
 )
 
 // Packet is a packet of a track, without its headers. Its payload is valid only during the callback.
@@ -141,9 +141,9 @@ func (r *receiver) takeVideo(s *inbound, index uint64, payload []byte, jumped bo
 	case keyframe:
 		s.decoding = true
 	case s.askAt == 0 && !s.decoding:
-		s.askAt = now + keyframePatience
+		s.askAt = now + keyframeTimeout
 	case jumped || !s.decoding && now >= s.askAt:
-		s.askAt = now + keyframePatience
+		s.askAt = now + keyframeTimeout
 		r.p.path.sendRTCP(feedback.AppendPLI(nil, receiverSSRC, s.ssrc))
 	}
 	return part

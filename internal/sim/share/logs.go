@@ -26,8 +26,8 @@ const (
 	leastRead   = 4 << 10
 	// mostInFlight bounds one host's reads at once, and the logs that it holds.
 	mostInFlight = 64
-	// finalPatience is how long the store may stay out of reach at the end.
-	finalPatience = time.Minute
+	// finalTimeout is how long the store may stay out of reach at the end.
+	finalTimeout = time.Minute
 )
 
 // errNotNow is a read that the store did not answer, and may later.
@@ -93,16 +93,16 @@ func (r *logReader) follow(ctx, reading context.Context) error {
 // readAll reads all that the store has of each room.
 func (r *logReader) readAll(ctx context.Context) error {
 	return r.each(ctx, ctx, r.rooms, func(ctx context.Context, b *bookmark) (*logpb.Log, error) {
-		patience, cancel := context.WithTimeout(ctx, finalPatience)
+		timeout, cancel := context.WithTimeout(ctx, finalTimeout)
 		defer cancel()
 		for {
-			log, err := r.read(patience, b, 0)
+			log, err := r.read(timeout, b, 0)
 			switch {
 			case err == nil && log == nil:
 				return &logpb.Log{Room: b.room}, nil
 			case err == nil:
 				return log, nil
-			case !errors.Is(err, errNotNow) || !Sleep(patience, time.Second):
+			case !errors.Is(err, errNotNow) || !Sleep(timeout, time.Second):
 				return nil, fmt.Errorf("reading the log of %s back: %w", b.room, err)
 			}
 		}

@@ -46,7 +46,7 @@ func Open(node *replication.Node) *Log {
 // Revision names the last batch read or appended. It rises with every batch.
 func (l *Log) Revision() int64 { return int64(l.revision) }
 
-// Position names the last batch among those of every log, whatever their histories.
+// Position names the last batch among those of every log, whatever their lineages.
 func (l *Log) Position() logfile.Position {
 	return logfile.Position{Term: l.node.Status().File.Terms().At(l.revision), Index: l.revision}
 }

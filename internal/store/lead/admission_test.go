@@ -79,7 +79,7 @@ func (s *service) enterEras(eras ...uint32) {
 
 func TestTheFirstWorkersOfANewEraAreToldOfIt(t *testing.T) {
 	s := newService(t)
-	s.step = noticeLife
+	s.step = noticeLifetime
 	s.enterEras(7, 8)
 	s.commit()
 	k := s.keep(s.worker())
@@ -94,7 +94,7 @@ func TestTheFirstWorkersOfANewEraAreToldOfIt(t *testing.T) {
 
 func TestTheNextLeaderTellsOfANewEraThatNoWorkerHasSeen(t *testing.T) {
 	s := newService(t)
-	s.step = noticeLife
+	s.step = noticeLifetime
 	s.enterEras(7, 8, 8)
 	for _, want := range []bool{true, false} {
 		k := s.keep(s.worker())
@@ -113,7 +113,7 @@ func TestTheNextLeaderTellsOfANewEraThatNoWorkerHasSeen(t *testing.T) {
 
 func TestWorkersThatStartAreToldOfANewEraUntilTheAppHasHeardOfIt(t *testing.T) {
 	s := newService(t) // This leader knows nothing of it.
-	s.step = noticeLife / 2
+	s.step = noticeLifetime / 2
 	s.keep(s.worker())
 	for _, overdue := range []bool{true, true, true, true, false} {
 		s.view[0].Heartbeat.NoticeOverdue = overdue

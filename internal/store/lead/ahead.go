@@ -11,7 +11,7 @@ import (
 
 // Greet takes the last heartbeat that a peer had from a leader that served it.
 func (t *Term) Greet(from *Peer, heard *clusterpb.LeaderHeartbeat) {
-	lost := heard.GetHistory() != t.cfg.History && revisionOf(heard) > t.cfg.Kept
+	lost := heard.GetLineage() != t.cfg.Lineage && revisionOf(heard) > t.cfg.Kept
 	from.heardLost = from.heardLost || lost
 	from.writtenOff = heard.GetGeneration() < t.table.Header().KeptGeneration //mutant:written-off
 	if t.roll != nil && !from.writtenOff {
@@ -42,14 +42,14 @@ func (t *Term) isAhead(worker *Peer, h *clusterpb.Holding) bool {
 // noteTickets claims a room again if a gateway knows of a higher epoch. Its clients would take nothing from the room's owner.
 func (t *Term) noteTickets(l *clusterpb.Locate) {
 	stored := t.table.Room(l.GetRoom())
-	if stored != nil && l.GetKnownEpoch() > stored.Claim.GetEpoch() && epochs.NextMayLeap(stored.Claim, t.cfg.History) {
+	if stored != nil && l.GetKnownEpoch() > stored.Claim.GetEpoch() && epochs.NextMayLeap(stored.Claim, t.cfg.Lineage) {
 		t.reclaim(stored)
 	}
 }
 
-// inherited reports whether a room's claim was made in an earlier history.
+// inherited reports whether a room's claim was made in an earlier lineage.
 func (t *Term) inherited(stored *roomlog.Room) bool {
-	return stored.Claim.GetHistory() != t.cfg.History
+	return stored.Claim.GetLineage() != t.cfg.Lineage
 }
 
 // reclaim has a room claimed again, unless another claim or its deletion is on its way already.

@@ -9,16 +9,16 @@ import (
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
-// afterComparison returns a service in a new history, whose log has two records of a room that w1 owns under epoch 1.
+// afterComparison returns a service in a new lineage, whose log has two records of a room that w1 owns under epoch 1.
 // Reclaimed is what is sent if the room is claimed again, which is under the epoch next.
 func afterComparison(t *testing.T) (s *service, w1, g *Peer, next string, reclaimed []string) {
 	s, w1, _, g = withRoom(t)
 	s.append(w1, 1, 2, nil)
 	s.commit("w1: ack r@2")
-	if err := s.table.Apply(roomlog.FenceHistory(s.table, 0, s.now.UnixMicro(), 5)); err != nil {
+	if err := s.table.Apply(roomlog.FenceLineage(s.table, 0, s.now.UnixMicro(), 5)); err != nil {
 		t.Fatal(err)
 	}
-	s.term = New(s.now, s.table, Config{Retention: time.Minute, History: 5, Kept: 100})
+	s.term = New(s.now, s.table, Config{Retention: time.Minute, Lineage: 5, Kept: 100})
 	s.term.Begin(s.now, s.now.UnixMicro())
 	next = fmt.Sprint("w1/", 1<<32+2+1<<16+5)
 	return s, w1, g, next, []string{"w1: revoke r/1 for " + next, "w1: assign r " + next + " CAUSE_RELEASED, 3 records", "w1: standbys r " + next + ">w2"}
@@ -33,9 +33,9 @@ func TestARoomIsClaimedAgainOnlyIfItsOwnerIsAheadOfItsLog(t *testing.T) {
 		"the log has all":               {2, &clusterpb.LeaderHeartbeat{Progress: 200}, false},
 		"the log has more":              {1, nil, false},
 		"the log lacks a record":        {3, nil, true},
-		"no position, nothing lost":     {0, &clusterpb.LeaderHeartbeat{History: 4, Progress: 100}, false},
-		"no position, this history":     {0, &clusterpb.LeaderHeartbeat{History: 5, Progress: 101}, false},
-		"no position, a commit is lost": {0, &clusterpb.LeaderHeartbeat{History: 4, Progress: 101}, true},
+		"no position, nothing lost":     {0, &clusterpb.LeaderHeartbeat{Lineage: 4, Progress: 100}, false},
+		"no position, this history":     {0, &clusterpb.LeaderHeartbeat{Lineage: 5, Progress: 101}, false},
+		"no position, a commit is lost": {0, &clusterpb.LeaderHeartbeat{Lineage: 4, Progress: 101}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, w1, _, next, reclaimed := afterComparison(t)
@@ -74,11 +74,11 @@ func TestATicketForALostClaimHasItsRoomClaimedAgainOnce(t *testing.T) {
 	s.commit()
 }
 
-func TestACursorFromAnotherHistoryGetsACopy(t *testing.T) {
+func TestACursorFromAnotherLineageGetsACopy(t *testing.T) {
 	s, _, _, _, _ := afterComparison(t)
-	for history, want := range map[uint64]bool{4: false, 5: true} {
-		if got := s.term.directory.knows(&clusterpb.DirectoryCursor{Revision: s.table.Revision(), History: history}); got != want {
-			t.Errorf("the changes since a cursor of history %d are known: %v", history, got)
+	for lineage, want := range map[uint64]bool{4: false, 5: true} {
+		if got := s.term.directory.knows(&clusterpb.DirectoryCursor{Revision: s.table.Revision(), Lineage: lineage}); got != want {
+			t.Errorf("the changes since a cursor of history %d are known: %v", lineage, got)
 		}
 	}
 }
@@ -92,7 +92,7 @@ func TestEveryFoundingAndEveryComparisonIsAnnounced(t *testing.T) {
 		k := s.keep(s.worker())
 		s.commit()
 		s.term.TellStandings()
-		if !k.last().GetStanding().GetNoticeOwed() || k.last().GetStanding().GetHistory() != s.term.cfg.History {
+		if !k.last().GetStanding().GetNoticeOwed() || k.last().GetStanding().GetLineage() != s.term.cfg.Lineage {
 			t.Errorf("after %s the worker is told %v", name, k.last())
 		}
 	}

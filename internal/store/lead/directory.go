@@ -30,8 +30,8 @@ const (
 type directory struct {
 	table *roomlog.Table
 	bulk  *bulk.Queue
-	// history is the store's.
-	history uint64
+	// lineage is the store's.
+	lineage uint64
 	// gateways have asked for the directory in this term. Those that are absent have asked to be spared it.
 	gateways, absent []*Peer
 	// revision and workers are what they have been told.
@@ -45,8 +45,8 @@ type directory struct {
 
 // newDirectory starts with the owners of the table's rooms, so that a gateway that
 // comes before the placer's first word keeps its list.
-func newDirectory(table *roomlog.Table, queue *bulk.Queue, history uint64) directory {
-	d := directory{table: table, bulk: queue, history: history, revision: table.Revision(), workers: map[uint64]*logpb.Worker{}, provisional: true}
+func newDirectory(table *roomlog.Table, queue *bulk.Queue, lineage uint64) directory {
+	d := directory{table: table, bulk: queue, lineage: lineage, revision: table.Revision(), workers: map[uint64]*logpb.Worker{}, provisional: true}
 	for id := range table.Owners() {
 		d.workers[id] = table.Owner(id)
 	}
@@ -107,9 +107,9 @@ func (d *directory) stillTrue(changes []roomlog.Change) (rooms []*clusterpb.Owne
 // knows reports whether the log has every change since a cursor.
 func (d *directory) knows(cursor *clusterpb.DirectoryCursor) bool {
 	_, known := d.table.ChangesAfter(cursor.GetRevision())
-	// A gateway of the previous release names no history.
-	sameHistory := cursor.GetHistory() == d.history || cursor.GetHistory() == 0
-	return known && sameHistory && cursor.GetRevision() != 0 && cursor.GetEra() == d.table.Header().Era
+	// A gateway of the previous release names no lineage.
+	sameLineage := cursor.GetLineage() == d.lineage || cursor.GetLineage() == 0
+	return known && sameLineage && cursor.GetRevision() != 0 && cursor.GetEra() == d.table.Header().Era
 }
 
 // subscribe answers a gateway's Sync.
@@ -117,7 +117,7 @@ func (d *directory) subscribe(gateway *Peer, cursor *clusterpb.DirectoryCursor) 
 	if !slices.Contains(d.gateways, gateway) {
 		d.gateways = append(d.gateways, gateway)
 	}
-	answer := &clusterpb.Directory{Answer: true, Era: d.table.Header().Era, History: d.history, Revision: d.revision}
+	answer := &clusterpb.Directory{Answer: true, Era: d.table.Header().Era, Lineage: d.lineage, Revision: d.revision}
 	answer.Workers, answer.WorkersGone = d.workersSince(cursor.GetWorkers())
 	if d.knows(cursor) {
 		changes, _ := d.table.ChangesAfter(cursor.GetRevision())

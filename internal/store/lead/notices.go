@@ -25,7 +25,7 @@ func (t *Term) notify(plan *placement.Plan) {
 	}
 	for _, limit := range plan.JoinLimits {
 		if w := t.workers[limit.Worker]; w != nil {
-			full := &clusterpb.Full{ValidMs: uint32(placement.LimitLife.Milliseconds()), Wait: !limit.Refuse, JoinsPerSecond: float32(limit.PerSecond)}
+			full := &clusterpb.Full{ValidMs: uint32(placement.LimitLifetime.Milliseconds()), Wait: !limit.Refuse, JoinsPerSecond: float32(limit.PerSecond)}
 			w.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Full{Full: full}})
 		}
 	}
@@ -49,11 +49,11 @@ func (t *Term) tellSuccessors(failed map[uint64]bool) {
 	}
 }
 
-// noticeLife outlasts the workers' restart.
-const noticeLife = 5 * time.Minute
+// noticeLifetime outlasts the workers' restart.
+const noticeLifetime = 5 * time.Minute
 
 // lossNotice times how long workers that start must tell the app to read every room again. No room's log keeps that
-// notice, so it passes from worker to worker: for noticeLife after the history began, or one last failed to deliver it.
+// notice, so it passes from worker to worker: for noticeLifetime after the history began, or one last failed to deliver it.
 type lossNotice struct {
 	// owed goes into each batch, for the next leader.
 	owed bool
@@ -74,7 +74,7 @@ func (n *lossNotice) due(now time.Time, anyWorker bool) bool {
 		n.since = time.Time{}
 	case n.since.IsZero():
 		n.since = now
-	case now.Sub(n.since) >= noticeLife:
+	case now.Sub(n.since) >= noticeLifetime:
 		n.owed = false
 	}
 	return n.owed
@@ -98,7 +98,7 @@ func (t *Term) TellStandings() {
 			continue
 		}
 		for _, link := range t.workers[id].links {
-			link.tell(standing{t.Placer.WorkerStanding(id), noticeOwed, crowded, false, t.space.shortage(), automaticAgents}, era, t.cfg.History)
+			link.tell(standing{t.Placer.WorkerStanding(id), noticeOwed, crowded, false, t.space.shortage(), automaticAgents}, era, t.cfg.Lineage)
 		}
 	}
 	for _, gateway := range t.directory.gateways {
@@ -106,14 +106,14 @@ func (t *Term) TellStandings() {
 		if t.witnesses(gateway) {
 			s = standing{Standing: t.Placer.GatewayStanding(gateway.Hello.GetGateway()), standsIn: t.visits(gateway)}
 		}
-		gateway.tell(s, era, t.cfg.History)
+		gateway.tell(s, era, t.cfg.Lineage)
 	}
 }
 
-func (p *Peer) tell(s standing, era uint32, history uint64) {
+func (p *Peer) tell(s standing, era uint32, lineage uint64) {
 	if p.told == nil || *p.told != s {
 		p.told = new(s)
-		m := &clusterpb.Standing{Drained: s.Drained, Unlinked: s.Unlinked, NoGateways: s.NoGateways, Era: era, NoticeOwed: s.noticeOwed, History: history, Crowded: s.crowded}
+		m := &clusterpb.Standing{Drained: s.Drained, Unlinked: s.Unlinked, NoGateways: s.NoGateways, Era: era, NoticeOwed: s.noticeOwed, Lineage: lineage, Crowded: s.crowded}
 		m.Shortage, m.Duty, m.StandsIn = s.shortage.message(), s.Duty.Message(), s.standsIn
 		if s.automaticAgents != nil {
 			m.AutomaticAgents = *s.automaticAgents

@@ -119,7 +119,7 @@ func (t *Term) owned(worker *Peer, name string, epoch uint64) *roomlog.Room {
 
 // assign sends a room to its owner, which has the log through loaded already.
 func (t *Term) assign(to sender, owner uint64, room *roomlog.Room, loaded uint64, clock int64) {
-	// The worker may have run this claim in a history that was lost, and used its index blocks.
+	// The worker may have run this claim in a lineage that was lost, and used its index blocks.
 	if t.inherited(room) {
 		t.reclaim(room)
 		return

@@ -21,7 +21,7 @@ type Link interface {
 type Peer struct {
 	// heardLost means that the peer has heard of a commit after the point from which this history goes on.
 	heardLost bool
-	// writtenOff means that the log has served in a later history than the last that the peer was served in.
+	// writtenOff means that the log has served in a later lineage than the last that the peer was served in.
 	writtenOff bool
 	Link
 	Hello *clusterpb.Hello

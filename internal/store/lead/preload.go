@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// preloadLife is how long after a Prepare an Assign may build on it, unless it went to the room's standby. Workers keep one for longer.
-	preloadLife = 3 * time.Second
+	// preloadLifetime is how long after a Prepare an Assign may build on it, unless it went to the room's standby. Workers keep one for longer.
+	preloadLifetime = 3 * time.Second
 	// preloadFresh is how long a Prepare serves for further suspicions too.
 	preloadFresh = 2 * time.Second
 
@@ -69,7 +69,7 @@ func (t *Term) loaded(worker *subscriber, room *roomlog.Room) preload {
 		return preload{}
 	}
 	p := t.preloads.sent[room.Name]
-	kept := worker == t.workers[room.Standby.GetId()] || t.now.Sub(p.at) < preloadLife
+	kept := worker == t.workers[room.Standby.GetId()] || t.now.Sub(p.at) < preloadLifetime
 	if p.to != worker || !kept || p.epoch != t.pendingBatch.Holder(room.Name).GetEpoch() || p.position+1 < room.First() {
 		return preload{}
 	}
@@ -110,7 +110,7 @@ func (t *Term) sendLog(to *subscriber, room *roomlog.Room, m *clusterpb.Prepare)
 }
 
 func (t *Term) kept(room *roomlog.Room) *clusterpb.Kept {
-	return &clusterpb.Kept{First: room.First(), SnapshotPosition: room.SnapshotPosition(), SnapshotSize: uint64(len(room.Snapshot())), History: t.cfg.History}
+	return &clusterpb.Kept{First: room.First(), SnapshotPosition: room.SnapshotPosition(), SnapshotSize: uint64(len(room.Snapshot())), Lineage: t.cfg.Lineage}
 }
 
 // settled returns a room unless it is gone or moving. An Assign builds on the position that its claim was planned with.
@@ -165,7 +165,7 @@ func (t *Term) refresh(room *roomlog.Room) {
 }
 
 // adoptPreloads takes a worker's word on what it has of the rooms that it stands by for.
-// The worker itself refuses newer records if its copy is from another history.
+// The worker itself refuses newer records if its copy is from another lineage.
 func (t *Term) adoptPreloads(worker uint64, copies []*clusterpb.Prepared) {
 	for _, c := range copies {
 		if room := t.table.Room(c.GetRoom()); room != nil && room.Standby.GetId() == worker && c.GetPosition() <= room.End {

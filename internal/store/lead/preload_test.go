@@ -59,7 +59,7 @@ func TestAStandbyServesNoLaterEpochAndNoOtherCause(t *testing.T) {
 
 func TestAStandbyLapsesWithTimeAndWithASync(t *testing.T) {
 	for _, lapse := range []func(*service, *Peer){
-		func(s *service, _ *Peer) { s.wait(preloadLife) },
+		func(s *service, _ *Peer) { s.wait(preloadLifetime) },
 		func(s *service, w2 *Peer) {
 			s.sync(w2)
 			s.commit("w2: all standbys", "w2: synced")

@@ -16,7 +16,7 @@ import (
 )
 
 // When disks are lost or restored, the owners that ran on have the only record of their rooms' latest locks and removals.
-// So before a new history serves anybody, its leader hears what every worker runs, and takes back each room that
+// So before a new lineage serves anybody, its leader hears what every worker runs, and takes back each room that
 // its log lacks some of. Until then it holds all requests, since a log that has served cannot be replaced. See journal/roll-call.md.
 
 const (
@@ -34,7 +34,7 @@ type rollCall struct {
 	syncs map[uint64]request
 	// loss means that some server knows of more than the log has.
 	loss bool
-	// remembered means that some server has run on from an earlier history.
+	// remembered means that some server has run on from an earlier lineage.
 	remembered bool
 	// recalled has the holder of each room that is yet to come back. It is nil until they have been asked, and then they have until due.
 	recalled map[string]holder
@@ -164,7 +164,7 @@ func (t *Term) takeBack(from *Peer, remains *clusterpb.Remains) {
 	delete(t.roll.recalled, name)
 	t.roll.due, t.round.news = t.now.Add(rollCallLimit), true
 	traits := roomlog.Traits{Participants: remains.GetParticipants(), Version: remains.GetVersion(), Ended: remains.GetEnded(), Expected: remains.GetExpectedSize()}
-	if t.pendingBatch.Replace(remains.GetLog(), traits, t.cfg.History) == nil {
+	if t.pendingBatch.Replace(remains.GetLog(), traits, t.cfg.Lineage) == nil {
 		t.save(name, &logpb.Saving{Saved: remains.GetSaved()})
 		t.round.TakenBack++
 	}

@@ -33,8 +33,8 @@ type Config struct {
 	// Retention is the age at which a room's data is copied forward, so that
 	// the batches that held it can go.
 	Retention time.Duration
-	// Store is the store's id, and History its history, which claims name.
-	Store, History uint64
+	// Store is the store's id, and Lineage its lineage, which claims name.
+	Store, Lineage uint64
 	// Kept is the revision of the last batch from before that history.
 	Kept uint64
 	// Describe returns what Inspect says of the shard's nodes.
@@ -143,7 +143,7 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 	}
 	return &Term{
 		roll:         roll,
-		directory:    newDirectory(table, queue, cfg.History),
+		directory:    newDirectory(table, queue, cfg.Lineage),
 		Placer:       placement.New(now, table, cfg.Outage),
 		cfg:          cfg,
 		woke:         now,

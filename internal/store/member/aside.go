@@ -20,16 +20,16 @@ const asidePrefix = "aside-"
 
 // leadsTo reports whether the store that has a past is known to have everything that was committed in this log.
 func (s stored) leadsTo(past comparisons) bool {
-	known := past.histories()
+	known := past.lineages()
 	if s.log == nil { // Of a damaged log only the stamp can be read.
 		return !s.Damaged || len(s.past) == 0 || slices.Contains(known, s.past.last().Term)
 	}
-	if history := s.evidence.history(); history != 0 && !slices.Contains(known, history) {
+	if lineage := s.lineage(); lineage != 0 && !slices.Contains(known, lineage) {
 		return false
 	}
 	next := slices.IndexFunc(past, func(c comparison) bool { return c.Term > s.Term })
 	if next < 0 {
-		return true // Within one history, Raft replaces only what never committed.
+		return true // Within one lineage, Raft replaces only what never committed.
 	}
 	// The next comparison kept a log, which must be one that would have beaten this in an election.
 	kept, earlier := past[next].After, past[next].Earlier

@@ -30,8 +30,8 @@ func (m *Member) judgeDisk() (mayWrite func() bool) {
 // verdict's era, or after a crash it would pass for one more disk that was never lost.
 func (m *Member) borrow(ctx context.Context, self status, result verdict, own stored) (stored, error) {
 	source := result.source
-	c := &copier{Member: m, id: self.ID, own: &own, source: source.Name, lender: source.ID, era: result.lineage.Era, lent: source.Disk.holding, vote: logfile.Vote{Term: own.Vote}}
-	if source.Disk.lineage == own.lineage {
+	c := &copier{Member: m, id: self.ID, own: &own, source: source.Name, lender: source.ID, era: result.storeEra.Era, lent: source.Disk.holding, vote: logfile.Vote{Term: own.Vote}}
+	if source.Disk.storeEra == own.storeEra {
 		c.log = own.log
 	}
 	err := c.fetch(ctx)

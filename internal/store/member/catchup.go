@@ -15,7 +15,7 @@ func (m *Member) takeMembership(ctx context.Context, self, source status, own st
 	c := &copier{Member: m, id: self.ID, paced: learner, own: &own}
 	source = m.chooseSource(ctx, self, source)
 	c.source = source.Name
-	if source.Disk.lineage == own.lineage && !m.badSources[source.ID] {
+	if source.Disk.storeEra == own.storeEra && !m.badSources[source.ID] {
 		c.log = own.log
 	}
 

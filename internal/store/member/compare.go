@@ -36,9 +36,9 @@ func (r ruling) isGone(name string) bool { return slices.Contains(r.Gone, name) 
 type verdict struct {
 	// source has the most complete log, and leader starts the new cluster from that.
 	// They differ only if the source cannot write, has no vote, or lacks a peer's new address.
-	source  status
-	leader  string
-	lineage lineage
+	source   status
+	leader   string
+	storeEra storeEra
 	// founding is zero unless the store is being founded.
 	founding Founding
 	// term is above any that had a leader, so that new entries outrank all old ones.
@@ -53,7 +53,7 @@ func (v verdict) founds() bool { return v.source.Name == "" }
 // mayRepeatAnEra reports whether a new era must wait for the next second. An era or a generation
 // that no disk remembers may have begun just before this node began to wait.
 func (v verdict) mayRepeatAnEra(began time.Time) bool {
-	return v.lineage.Era != v.source.Disk.Era && v.lineage.Era <= EraAfter(0, began) && time.Since(began) < time.Second
+	return v.storeEra.Era != v.source.Disk.Era && v.storeEra.Era <= EraAfter(0, began) && time.Since(began) < time.Second
 }
 
 // dataAtRiskError is a refusal to write off a disk. It lasts until an operator acts.
@@ -70,24 +70,24 @@ func compare(v view, names []string, rule ruling, now time.Time) (verdict, error
 		return verdict{}, err
 	}
 	best := v.best(names, func(s status) bool { return s.Disk.Index > 0 })
-	result := verdict{source: best, lineage: lineage{Store: best.Disk.Store}}
+	result := verdict{source: best, storeEra: storeEra{Store: best.Disk.Store}}
 	for _, s := range v.named(names) {
 		result.term = max(result.term, s.Disk.Vote+1)
-		result.lineage.Era = max(result.lineage.Era, s.Disk.Era)
+		result.storeEra.Era = max(result.storeEra.Era, s.Disk.Era)
 	}
 	lost := slices.DeleteFunc(slices.Clone(best.Disk.Holders), func(name string) bool { return best.Disk.countsOn(v[name]) })
 	if result.founds() {
 		if err := checkFounding(v, names, rule); err != nil {
 			return verdict{}, err
 		}
-		result.lineage.Store, result.founding = uint64(rule.Found), rule.Founding
+		result.storeEra.Store, result.founding = uint64(rule.Found), rule.Founding
 	} else if err := cmp.Or(checkBranch(v.named(names), best), checkLosses(v, names, best, lost, rule)); err != nil {
 		return verdict{}, dataAtRiskError{err}
 	}
 	_, wanted := v.find(func(s status) bool { return s.WantsEra })
-	mayLackWrites := len(lost) >= majority(len(best.Disk.Holders)) || best.Disk.Era < result.lineage.Era
+	mayLackWrites := len(lost) >= majority(len(best.Disk.Holders)) || best.Disk.Era < result.storeEra.Era
 	if result.founds() || mayLackWrites || rule.NewEra || wanted {
-		result.lineage.Era = EraAfter(result.lineage.Era, now)
+		result.storeEra.Era = EraAfter(result.storeEra.Era, now)
 	}
 
 	plan, err := planSeats(v.named(names), names, best.Disk, lost, rule)

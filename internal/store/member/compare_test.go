@@ -16,7 +16,7 @@ func TestCompare(t *testing.T) {
 		if holders == nil {
 			holders = three
 		}
-		return evidence{lineage: lineage{Store: 1, Era: era}, holding: holding{Holders: holders}, Term: term, Index: index, Vote: term}
+		return evidence{storeEra: storeEra{Store: 1, Era: era}, holding: holding{Holders: holders}, Term: term, Index: index, Vote: term}
 	}
 	with := func(e evidence, change func(*evidence)) evidence { change(&e); return e }
 	const diskID = 11
@@ -66,7 +66,7 @@ func TestCompare(t *testing.T) {
 			disks: disks{"a": with(log(2, 9), replaced("a")), "b": log(2, 7), "c": log(2, 8)}, leader: "c", era: era, term: 3, members: 3,
 		},
 		"the only log of the latest era is damaged": {
-			disks: disks{"a": log(2, 9), "b": log(2, 9), "c": {lineage: lineage{Store: 1, Era: era + 1}, Damaged: true}}, refusal: "later era",
+			disks: disks{"a": log(2, 9), "b": log(2, 9), "c": {storeEra: storeEra{Store: 1, Era: era + 1}, Damaged: true}}, refusal: "later era",
 		},
 		"a majority is not enough": {disks: disks{"a": log(2, 9), "b": log(2, 9)}, refusal: "no answer from c"},
 		"a node that is gone keeps its vote": {
@@ -121,7 +121,7 @@ func TestCompare(t *testing.T) {
 				if err == nil || !strings.Contains(err.Error(), c.refusal) {
 					t.Fatalf("got %+v, %v", got, err)
 				}
-			} else if err != nil || got.leader != c.leader || got.lineage.Era != c.era || got.term != c.term || len(got.members) != c.members {
+			} else if err != nil || got.leader != c.leader || got.storeEra.Era != c.era || got.term != c.term || len(got.members) != c.members {
 				t.Fatalf("got %+v, %v", got, err)
 			}
 		})

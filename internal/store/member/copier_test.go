@@ -62,7 +62,7 @@ func TestRestartedNodeFetchesOnlyWhatItLacks(t *testing.T) {
 }
 
 // After old disks on every node, the same revisions hold other batches in the same era.
-func TestDiskWithAnotherHistoryIsNotExtended(t *testing.T) {
+func TestDiskWithAnotherLineageIsNotExtended(t *testing.T) {
 	t.Parallel()
 	s := startStore(t, 3)
 	s.appendBatches(5, 100)

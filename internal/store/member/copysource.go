@@ -94,7 +94,7 @@ func (m *Member) offer(lender uint64) (replication.Status, origin, bool) {
 		return r.Status(), r.origin, true
 	case lender == self.ID && self.Phase == waiting && own.log != nil:
 		whole := replication.Checkpoint{Applied: own.Index, Trimmed: own.log.Trimmed()}
-		return replication.Status{Checkpoint: whole, File: own.log}, origin{lineage: own.lineage, Past: own.past}, true
+		return replication.Status{Checkpoint: whole, File: own.log}, origin{storeEra: own.storeEra, Past: own.past}, true
 	}
 	return replication.Status{}, origin{}, false
 }

@@ -40,7 +40,7 @@ type dataDir struct {
 }
 
 type stamp struct {
-	lineage
+	storeEra
 	holding
 	Replica string
 	// Member is the ID that last ran on the log. Builds that embedded etcd wrote none.
@@ -131,7 +131,7 @@ func (d *dataDir) readStamp() (stamp, error) {
 // damage counts as lost, so it has no position. After any other error nothing is known of it.
 func (d *dataDir) examine(peers []string) (stored, error) {
 	s, err := d.readStamp()
-	own := stored{evidence: evidence{lineage: s.lineage, holding: s.holding}, member: s.Member, past: s.Past}
+	own := stored{evidence: evidence{storeEra: s.storeEra, holding: s.holding}, member: s.Member, past: s.Past}
 	var end logfile.Position
 	switch dir := filepath.Join(d.path, s.Replica); {
 	case s.Store == 0:
@@ -148,9 +148,9 @@ func (d *dataDir) examine(peers []string) (stored, error) {
 		}
 	}
 	if err != nil {
-		return stored{evidence: evidence{lineage: s.lineage, holding: s.holding, Damaged: true}, past: s.Past}, err
+		return stored{evidence: evidence{storeEra: s.storeEra, holding: s.holding, Damaged: true}, past: s.Past}, err
 	}
-	own.Term, own.Index, own.Histories = end.Term, end.Index, s.Past.histories()
+	own.Term, own.Index, own.Lineages = end.Term, end.Index, s.Past.lineages()
 	d.stamping.Lock()
 	defer d.stamping.Unlock()
 	d.current = s
@@ -191,7 +191,7 @@ func abandon(log *logfile.File) {
 
 // commit makes a log the one that counts, and deletes any other.
 func (d *dataDir) commit(log *logfile.File, id uint64, from origin, held holding, at uint64) error {
-	s := stamp{lineage: from.lineage, holding: held, HeldAt: at, Replica: filepath.Base(log.Dir()), Member: id, Past: from.Past, PastChecksum: from.Past.sum()}
+	s := stamp{storeEra: from.storeEra, holding: held, HeldAt: at, Replica: filepath.Base(log.Dir()), Member: id, Past: from.Past, PastChecksum: from.Past.sum()}
 	d.stamping.Lock()
 	defer d.stamping.Unlock()
 	if err := d.writeStamp(s); err != nil {

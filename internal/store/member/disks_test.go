@@ -272,7 +272,7 @@ func TestANodeThatIsGivenAnIDJoinsNoOtherStore(t *testing.T) {
 // If all stop before the full disk has heard of the new one, the disk that it replaced can still pass for a member.
 func TestANewDiskVotesOnlyOnceMostDisksKnowOfIt(t *testing.T) {
 	names := []string{"a", "b", "c"}
-	log := evidence{lineage: lineage{Store: 1, Era: 1}, holding: holding{Holders: names, Disks: map[string]uint64{"a": 11, "b": 13, "c": 15}}, Term: 2, Index: 9}
+	log := evidence{storeEra: storeEra{Store: 1, Era: 1}, holding: holding{Holders: names, Disks: map[string]uint64{"a": 11, "b": 13, "c": 15}}, Term: 2, Index: 9}
 	got, _ := compare(view{
 		"a": {Name: "a", Phase: waiting, ID: 1, Peers: names, DiskID: 11, Disk: log},
 		"b": {Name: "b", Phase: waiting, ID: 3, Peers: names, DiskID: 13, Disk: log, Unwritable: true},
@@ -294,7 +294,7 @@ func TestAComparisonChangesNoVoter(t *testing.T) {
 		for _, node := range names {
 			s := status{Name: node, Phase: waiting, ID: newID(), Peers: names, DiskID: newID()}
 			if !strings.Contains(c.empty, node) {
-				s.Disk = evidence{lineage: lineage{Store: 1, Era: 1}, holding: holding{Holders: holders}, Term: 2, Index: 9}
+				s.Disk = evidence{storeEra: storeEra{Store: 1, Era: 1}, holding: holding{Holders: holders}, Term: 2, Index: 9}
 			}
 			v[node] = s
 		}

@@ -31,8 +31,8 @@ import (
 	"github.com/lanternwork/lantern/internal/storeid"
 )
 
-// patience bounds a wait for something that must happen. Only tests in virtual time are about how soon.
-const patience = 2 * time.Minute
+// timeout bounds a wait for something that must happen. Only tests in virtual time are about how soon.
+const timeout = 2 * time.Minute
 
 // TestMain runs a test for every four cores, since each has three nodes or more in this one process.
 func TestMain(m *testing.M) {
@@ -130,7 +130,7 @@ func (n *testNode) move() {
 
 // init founds the store on nodes that have been started.
 func (s *testStore) init(id storeid.ID) (storeid.ID, bool, error) {
-	ctx, cancel := context.WithTimeout(s.network, patience)
+	ctx, cancel := context.WithTimeout(s.network, timeout)
 	defer cancel()
 	return Init(ctx, s.set, s.addresses, id, Founding{Place: shardlist.Only})
 }
@@ -304,9 +304,9 @@ func (n *testNode) setDisk(saved string) {
 
 func (s *testStore) eventually(what string, condition func() bool) {
 	s.t.Helper()
-	for deadline := time.Now().Add(patience); !condition(); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			s.t.Fatalf("%s: not after %s: %+v", what, patience, newPeers(s.network, s.addresses, s.set).survey(context.Background(), "", nil))
+			s.t.Fatalf("%s: not after %s: %+v", what, timeout, newPeers(s.network, s.addresses, s.set).survey(context.Background(), "", nil))
 		}
 	}
 }

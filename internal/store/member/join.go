@@ -154,14 +154,14 @@ func (m *Member) lead(ctx context.Context, self status, result verdict, own stor
 		if sound, err := m.checkEarlier(ctx, own.earlier); err != nil {
 			return err
 		} else if !sound {
-			result.lineage.Era = EraAfter(result.lineage.Era, time.Now())
+			result.storeEra.Era = EraAfter(result.storeEra.Era, time.Now())
 		}
 	}
 	switch {
 	case result.founds():
-		m.log.Info("founding a new store", "store", storeid.ID(result.lineage.Store))
-	case result.lineage.Era != result.source.Disk.Era:
-		m.log.Warn("the store may have lost acknowledged changes; starting a new era", "era", result.lineage.Era, "previous", result.source.Disk.Era)
+		m.log.Info("founding a new store", "store", storeid.ID(result.storeEra.Store))
+	case result.storeEra.Era != result.source.Disk.Era:
+		m.log.Warn("the store may have lost acknowledged changes; starting a new era", "era", result.storeEra.Era, "previous", result.source.Disk.Era)
 	default:
 		m.log.Info("going on from the most complete log", "of", result.source.Name, "term", result.source.Disk.Term, "index", result.source.Disk.Index)
 	}

@@ -147,5 +147,5 @@ func (m *Member) resumeFromMark(last mark, own stored) error {
 		return err
 	}
 	m.log.Info("this node's disk has all that it had before its process ended, so it keeps its vote")
-	return m.resumeRun(own, origin{lineage: own.lineage, Cluster: last.Cluster, Term: last.Term, Past: own.past}, at)
+	return m.resumeRun(own, origin{storeEra: own.storeEra, Cluster: last.Cluster, Term: last.Term, Past: own.past}, at)
 }

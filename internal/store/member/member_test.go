@@ -158,7 +158,7 @@ func TestCrashesDuringRecovery(t *testing.T) {
 }
 
 func (s *testStore) recover(gone ...string) (newEra bool, err error) {
-	ctx, cancel := context.WithTimeout(s.network, patience)
+	ctx, cancel := context.WithTimeout(s.network, timeout)
 	defer cancel()
 	return Recover(ctx, s.set, s.addresses, Recovery{Gone: gone})
 }
@@ -274,7 +274,7 @@ func TestOnlyStoreNodesReachThePeerPort(t *testing.T) {
 	s := startStore(t, 1)
 	worker, err := credentials.Load(filepath.Join(s.credentials, "worker"))
 	must(t, err)
-	_, err = newPeers(s.network, s.addresses, worker).ask(t.Context(), patience, "s1", statusPath, nil)
+	_, err = newPeers(s.network, s.addresses, worker).ask(t.Context(), timeout, "s1", statusPath, nil)
 	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); err == nil || untrusted {
 		t.Fatalf("a worker got %v", err)
 	}
@@ -424,7 +424,7 @@ func meetEarlierBuild(t *testing.T, path string) {
 	must(t, err)
 	mux := http.NewServeMux()
 	mux.HandleFunc(path, func(w http.ResponseWriter, _ *http.Request) { reply(w, map[string]string{"Name": earlier.Name}) })
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: patience}
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: timeout}
 	defer server.Close()
 	go func() { _ = server.Serve(listener) }()
 	s.eventually("s1 to wait", func() bool {

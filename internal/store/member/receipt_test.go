@@ -236,7 +236,7 @@ func TestAReceiptOutlastsALostAnswer(t *testing.T) {
 	m := followers[1].open()
 	link := &losesAnAnswer{RoundTripper: m.peers.client.Transport}
 	m.peers.client.Transport = link
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	if err := m.becomeVoter(ctx); err != nil || !link.lost.Load() {
 		t.Fatalf("the answer was lost: %t, and the node ends with %v", link.lost.Load(), err)
@@ -302,7 +302,7 @@ func TestANodeThatResumesIsNotInReachUntilItHasCaughtUp(t *testing.T) {
 		if reaches(m) {
 			t.Error("it is in reach before it has copied what it missed")
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
 		must(t, m.watch(ctx, func() bool { return reaches(m) }))
 	})

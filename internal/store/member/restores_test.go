@@ -35,7 +35,7 @@ func TestRandomSchedulesOfRestores(t *testing.T) {
 
 // simDisk is a value, so a copy of it is a backup.
 type simDisk struct {
-	lineage
+	storeEra
 	holders []string
 	past    comparisons
 	end     logfile.Position
@@ -122,7 +122,7 @@ func (s *diskSim) step() {
 func (s *diskSim) status(i int) status {
 	d := s.disks[i]
 	return status{Name: s.names[i], Phase: waiting, ID: uint64(i + 1), Peers: s.names, Disk: evidence{
-		lineage: d.lineage, holding: holding{Holders: d.holders}, Term: d.end.Term, Index: d.end.Index, Vote: d.vote, Histories: d.past.histories(),
+		storeEra: d.storeEra, holding: holding{Holders: d.holders}, Term: d.end.Term, Index: d.end.Index, Vote: d.vote, Lineages: d.past.lineages(),
 	}}
 }
 
@@ -132,7 +132,7 @@ func (s *diskSim) returnOnAnOldDisk(i int) {
 		s.disks[i] = simDisk{}
 	}
 	s.tell("%s returns with %+v", s.names[i], s.status(i).Disk)
-	running := run{origin: origin{lineage: s.log.lineage, Term: s.log.vote}}
+	running := run{origin: origin{storeEra: s.log.storeEra, Term: s.log.vote}}
 	if s.log.Store != 0 && !s.clocksSlip && running.isOutdatedBy(s.status(i)) {
 		s.fail("one old disk stops a running quorum")
 	}
@@ -179,12 +179,12 @@ func (s *diskSim) compare(rule ruling) {
 		}
 	}
 	for _, other := range v {
-		if other.Disk.Index > 0 && !result.source.Disk.hasBeenIn(other.Disk.history()) {
+		if other.Disk.Index > 0 && !result.source.Disk.hasBeenIn(other.Disk.lineage()) {
 			s.seen["a fork was settled"]++
 		}
 	}
 	from := result.begin(s.log.past, s.log.end, s.now, s.random.Uint32())
-	s.log.lineage, s.log.past, s.log.vote, s.log.holders = from.lineage, from.Past, from.Term, holders(nil, result.members, nil)
+	s.log.storeEra, s.log.past, s.log.vote, s.log.holders = from.storeEra, from.Past, from.Term, holders(nil, result.members, nil)
 	s.disks[slices.Index(s.names, result.leader)] = s.log
 }
 

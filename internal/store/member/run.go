@@ -11,7 +11,7 @@ import (
 
 // origin is what a node needs, besides a log and a checkpoint, to run in a cluster.
 type origin struct {
-	lineage
+	storeEra
 	Cluster uint64
 	// Term is the least that the node may start at. Lower ones may have had a leader.
 	Term uint64
@@ -67,7 +67,7 @@ func (m *Member) startRun(id uint64, from origin, log *logfile.File, at replicat
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.run, m.own, m.self.WantsEra = r, stored{}, false
-	m.self.ID, m.self.Phase, m.self.Disk = id, running, evidence{lineage: from.lineage}
+	m.self.ID, m.self.Phase, m.self.Disk = id, running, evidence{storeEra: from.storeEra}
 	return r, nil
 }
 

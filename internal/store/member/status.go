@@ -137,8 +137,8 @@ func (v view) store() storeid.ID {
 	return s.store()
 }
 
-// lineage says which store a log belongs to.
-type lineage struct {
+// storeEra says which store a log belongs to.
+type storeEra struct {
 	// Store is the store's id, which never changes. Zero means no data.
 	Store uint64
 	Era   uint32
@@ -146,15 +146,15 @@ type lineage struct {
 
 // evidence is what a disk holds.
 type evidence struct {
-	lineage
+	storeEra
 	holding
 	// Term and Index are those of the last entry, committed or not. Both are zero
 	// if the log is missing or unreadable.
 	Term, Index uint64
 	// Vote is the highest term that the node has heard of.
 	Vote uint64
-	// Histories names the latest that the log has been in, oldest first. The previous release does not say.
-	Histories []uint64 `json:",omitempty"`
+	// Lineages names the latest that the log has been in, oldest first. The previous release does not say.
+	Lineages []uint64 `json:"Histories,omitempty"`
 	// Damaged means that there is data, and that it cannot be read.
 	Damaged bool
 }

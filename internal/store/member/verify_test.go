@@ -39,7 +39,7 @@ func crashedDisk(t *testing.T) *dataDir {
 	return data
 }
 
-// history is what a stopped node would serve, were it to lead.
+// lineage is what a stopped node would serve, were it to lead.
 func (s stored) history(t *testing.T) (batches []string) {
 	entries, err := s.log.Read(s.log.Trimmed()+1, s.Index)
 	must(t, err)
@@ -78,7 +78,7 @@ func TestDamageToAnyFileIsFoundOrLooksLikeAnOldDisk(t *testing.T) {
 			got, err := data.examine(nil)
 			switch {
 			case err != nil && got.Damaged && got.Index == 0:
-			case err != nil || got.lineage != claimed.lineage || !slices.Equal(got.Holders, claimed.Holders) || got.compare(claimed.evidence) > 0 || got.Vote > claimed.Vote:
+			case err != nil || got.storeEra != claimed.storeEra || !slices.Equal(got.Holders, claimed.Holders) || got.compare(claimed.evidence) > 0 || got.Vote > claimed.Vote:
 				t.Fatalf("%s at %d of %s makes the disk claim %+v, not %+v (%v)", what, at, path, got, claimed, err)
 			default:
 				if h := got.history(t); !slices.Equal(h, want[:len(want)-int(claimed.Index-got.Index)]) {

@@ -14,8 +14,8 @@ import (
 const (
 	// maxRoundTrip bounds what is believed of a peer's answers.
 	maxRoundTrip = time.Second
-	// sampleLife is how long a peer that has fallen silent still counts toward the round trip.
-	sampleLife = 2 * time.Second
+	// sampleLifetime is how long a peer that has fallen silent still counts toward the round trip.
+	sampleLifetime = 2 * time.Second
 	// leastContact is how long a leader counts a silent follower at least, before Raft's own wait begins.
 	// Together with tickSlack they outlast the pause in answers when a round trip leaps to 400 ms.
 	leastContact = 250 * time.Millisecond
@@ -45,7 +45,7 @@ func (r *roundTrips) longest() (longest time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for peer, s := range r.byPeer {
-		if time.Since(s.at) > sampleLife {
+		if time.Since(s.at) > sampleLifetime {
 			delete(r.byPeer, peer)
 		} else {
 			longest = max(longest, min(s.last, s.before))

@@ -218,8 +218,8 @@ func (s *stream) end() {
 	s.post(func() { s.gone(s) })
 }
 
-// Patience returns how long the old owner may be silent on a stream that Ask has opened.
-func Patience(asked Conn) time.Duration { return StateTimeout + coldTrips*roundTripOf(asked) }
+// Timeout returns how long the old owner may be silent on a stream that Ask has opened.
+func Timeout(asked Conn) time.Duration { return StateTimeout + coldTrips*roundTripOf(asked) }
 
 func roundTripOf(c Conn) time.Duration {
 	return min(time.Duration(c.(*stream).link.roundTrip.Load()), maxRoundTrip)

@@ -160,9 +160,9 @@ func (a *audience) dismiss(p *person, why string, most int) {
 	through := a.journal.Committed()
 	for _, s := range slices.Clone(p.sessions) {
 		behind := s.behind
-		s.pass = a.state.PassFor(p.secretHash)
+		s.transferToken = a.state.TransferTokenFor(p.secretHash)
 		if !behind {
-			s.pass = a.state.AfterWholeFeed(s.pass)
+			s.transferToken = a.state.AfterWholeFeed(s.transferToken)
 		}
 		farewell := func() {
 			if behind && a.retention.holds(s.position) && !s.ended.Load() {

@@ -107,7 +107,7 @@ func (b *bots) silent(job *logpb.Job) bool {
 	}
 	p := b.people[b.state.Agents().Bot(job).GetParticipant().GetId()]
 	gatewayInDoubt := p != nil && len(p.sessions) > 0 && !signs.unanswered //mutant:frozen-gateway
-	return !gatewayInDoubt || b.awake-signs.heard > TetherWindow
+	return !gatewayInDoubt || b.awake-signs.heard > GatewayLossTimeout
 }
 
 // hear takes each participant's reports. A bot's gateway sends one whenever the bot has answered it, and when that has stopped.

@@ -22,7 +22,7 @@ type calls struct {
 func (c *calls) hear(s *Session, m *clusterpb.ToWorker) bool {
 	member, request := c.state.Member(s.person.id), m.GetRequest()
 	switch {
-	case !room.Tethered(member):
+	case !room.HasGatewayDTLS(member):
 		return false
 	case m.GetDtls().GetHandover() != nil:
 		c.relay(s, m.GetDtls().GetHandover())

@@ -221,7 +221,7 @@ func (a *audience) finishFeed(s *Session, resume *clusterpb.Resumption, ending f
 	if !a.retention.holds(resume.Position) {
 		return
 	}
-	reader, end := a.journal.Session(resume.Secret, epochs.Epoch(resume.Life), resume.Position, a.journal.Committed())
+	reader, end := a.journal.Session(resume.Secret, epochs.Epoch(resume.MeetingId), resume.Position, a.journal.Committed())
 	last := &signalpb.Event{}
 	if end == 0 || !a.sendLast(s, &reader, resume.Position, end-1, shortCatchUp) || proto.Unmarshal(a.journal.Event(end), last) != nil {
 		return

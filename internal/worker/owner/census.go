@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// ReachPatience is how long a client may have its route and still need a drain's relay. After that, it cannot use the route.
-	ReachPatience = 2 * time.Second
+	// ReachTimeout is how long a client may have its route and still need a drain's relay. After that, it cannot use the route.
+	ReachTimeout = 2 * time.Second
 	// One person's firewall says nothing about a worker.
 	minStranded = 2
 )
@@ -93,9 +93,9 @@ func (o *Owner) countPerson(h *headcount, p *person, now time.Duration) {
 	case len(p.sessions) > 0:
 		// A client whose checks arrive has found this worker, even if it answers no nomination.
 		_, checked := p.peer.Checks()
-		stillRelayed := p.relayed && p.peer.LastHeard() > p.routed+ReachPatience/2
+		stillRelayed := p.relayed && p.peer.LastHeard() > p.routed+ReachTimeout/2
 		if checked == 0 && //mutant:checks-arrive
-			now-p.routed > ReachPatience && stillRelayed {
+			now-p.routed > ReachTimeout && stillRelayed {
 			h.stranded++
 		}
 	}

@@ -118,7 +118,7 @@ func (c *connection) roundTrip(p *person, now time.Duration) time.Duration {
 	switch {
 	case !p.connected():
 		return 0
-	case now-c.totals.RoundTripAt < forward.RoundTripLife:
+	case now-c.totals.RoundTripAt < forward.RoundTripLifetime:
 		return max(c.totals.RoundTrip, time.Millisecond)
 	case len(p.sessions) > 0:
 		return time.Duration(c.checks.GetRoundTripMs()) * time.Millisecond

@@ -42,7 +42,7 @@ func (d *incomingDrain) close() {
 
 func (d *incomingDrain) tick(now time.Duration) {
 	switch o := d.owner; {
-	case o.phase == Starting && now-d.heard > handoff.Patience(d.stream): //mutant:handoff-timeout
+	case o.phase == Starting && now-d.heard > handoff.Timeout(d.stream): //mutant:handoff-timeout
 		d.giveUp()
 	case o.phase == Starting:
 		o.tickWithin(busyTickInterval)

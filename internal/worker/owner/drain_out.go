@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// A room takes no changes while it is copied. If that lasts for precopyPatience, or the
+	// A room takes no changes while it is copied. If that lasts for precopyTimeout, or the
 	// successor answers nothing for precopySilence, it moves as in a crash.
-	precopyPatience, precopySilence = 5 * time.Second, time.Second
+	precopyTimeout, precopySilence = 5 * time.Second, time.Second
 	// drainDeadline is how long a stopping worker goes on relaying, while the store has a quorum.
 	drainDeadline = time.Minute
 	// A successor says every second that it still needs the relay.
@@ -53,7 +53,7 @@ func (d *outgoingDrain) tick(now time.Duration) {
 	switch {
 	case o.phase == Relaying && (now-max(d.heard, o.since) > successorSilence || d.pastDeadline()):
 		o.stop()
-	case d.transfer != nil && (now-o.since > precopyPatience || now-d.heard > precopySilence):
+	case d.transfer != nil && (now-o.since > precopyTimeout || now-d.heard > precopySilence):
 		o.log.Warn("a drain's pre-copy did not cross in time")
 		d.endTransfer()
 		d.stream.Close()
@@ -115,7 +115,7 @@ func (d *outgoingDrain) Asked(stream handoff.Conn, request *clusterpb.HandoffReq
 	}
 	o.enter(Replaced)
 	o.revoked.Store(true)
-	o.transports.enterLineage(claim.GetHistory()) //mutant:drain-history
+	o.transports.enterLineage(claim.GetLineage()) //mutant:drain-history
 	d.stream, o.reception.next = stream, claim
 	d.transfer, d.heard = o.host.Handoffs.NewTransfer(stream), o.clock()
 	o.media.Precopy()
@@ -125,7 +125,7 @@ func (d *outgoingDrain) Asked(stream handoff.Conn, request *clusterpb.HandoffReq
 // would find keys that were dropped. Without its word for an earlier lineage, it would skip to SSRCs that a lost claim may have had.
 func (d *outgoingDrain) mayHandOver(claim *logpb.Claim) bool {
 	o := d.owner
-	return o.journal.Committed() >= d.heldUntil && (!d.vouched || o.state.Vouch(claim.GetHistory()) == nil)
+	return o.journal.Committed() >= d.heldUntil && (!d.vouched || o.state.Vouch(claim.GetLineage()) == nil)
 }
 
 func (d *outgoingDrain) precopied(parts *clusterpb.Parts) {

@@ -9,11 +9,11 @@ import (
 )
 
 const (
-	// A gateway is asked every flushRepeat, and has flushWait to answer. It acknowledges nothing more for longer than flushLife.
-	flushRepeat, flushWait, flushLife = 250 * time.Millisecond, 2 * time.Second, 2500 * time.Millisecond
+	// A gateway is asked every flushRepeat, and has flushWait to answer. It acknowledges nothing more for longer than flushLifetime.
+	flushRepeat, flushWait, flushLifetime = 250 * time.Millisecond, 2 * time.Second, 2500 * time.Millisecond
 )
 
-// flushes has movers' gateways commit the packets that they have acknowledged, since a room takes nothing from a stay that has ended.
+// flushes has movers' gateways commit the packets that they have acknowledged, since a room takes nothing from a session that has ended.
 type flushes struct {
 	*ownership
 	people people
@@ -29,10 +29,10 @@ type flush struct {
 func (f *flushes) awaits(id uint32) bool {
 	p, now := f.people[id], f.clock()
 	hasCall := p != nil && len(p.sessions) > 0 && p.keyed
-	if !hasCall || !room.Tethered(f.state.Member(id)) || f.state.Version() < version.MovingCalls {
+	if !hasCall || !room.HasGatewayDTLS(f.state.Member(id)) || f.state.Version() < version.MovingCalls {
 		return false
 	}
-	if now-p.flush.began > flushLife {
+	if now-p.flush.began > flushLifetime {
 		p.flush = flush{began: now}
 	}
 	if !p.flush.done && now-p.flush.asked >= flushRepeat {

@@ -43,7 +43,7 @@ func (g *Gateway) Receive(m *clusterpb.ToWorker) (opened []*Session) {
 			s.join = a
 			return g.open(s)
 		}
-		s.resume = &clusterpb.Resumption{Secret: a.Secret, Life: a.Life, Participant: a.Participant, Position: a.Position, Served: a.Served, ServedBy: a.ServedBy, Recoverable: a.Recoverable, Fallback: a.Fallback, Ssrcs: a.Ssrcs, TransportSequence: a.TransportSequence}
+		s.resume = &clusterpb.Resumption{Secret: a.Secret, MeetingId: a.MeetingId, Participant: a.Participant, Position: a.Position, Served: a.Served, ServedBy: a.ServedBy, Recoverable: a.Recoverable, Fallback: a.Fallback, Ssrcs: a.Ssrcs, TransportSequence: a.TransportSequence}
 		return g.open(s)
 	case *clusterpb.ToWorker_Resumes:
 		sessions := make([]*Session, len(kind.Resumes.Items))

@@ -17,7 +17,7 @@ type signsOfLife struct {
 	heard, media time.Duration
 }
 
-// hearMedia takes the holder's stay, or nil.
+// hearMedia takes the holder's session, or nil.
 func (s *signsOfLife) hearMedia(p *person, awake, now time.Duration) {
 	if p != nil && p.peer.LastHeard() > s.media {
 		s.media = p.peer.LastHeard()

@@ -26,7 +26,7 @@ type Store interface {
 	Available(shard int) bool
 	InDoubt(shard int) bool
 	Time(shard int) time.Duration
-	History(shard int) uint64
+	Lineage(shard int) uint64
 	Version(shard int) uint32
 }
 

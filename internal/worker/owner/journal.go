@@ -23,7 +23,7 @@ const (
 type journal struct {
 	*ownership
 	*replica.Writer
-	// summariesOf returns those of the stays that an event is about to end.
+	// summariesOf returns those of the sessions that an event is about to end.
 	summariesOf func(*signalpb.Event) []*signalpb.Summary
 	// waiting is in order of position.
 	waiting []waiter

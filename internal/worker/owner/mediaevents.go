@@ -22,9 +22,9 @@ func (o *Owner) fromMedia(event plane.Event) {
 		t.with(e.Peer, t.askForKeys)
 	case plane.Unheard:
 		t.with(e.Peer, t.warnUnheard)
-	case plane.Rotated:
-		t.with(e.Peer, func(p *person) { t.rotated(p, e.SSRCs, e.Confirm) })
-	case plane.RotatedPast:
+	case plane.SSRCsChanged:
+		t.with(e.Peer, func(p *person) { t.ssrcsChanged(p, e.SSRCs, e.Confirm) })
+	case plane.SSRCsChangedPast:
 		o.reception.retry(e.Tag.(*Session))
 	case plane.Sequenced:
 		t.with(e.Peer, func(p *person) { t.sequenced(p, e.Sequence) })

@@ -11,9 +11,9 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// endedPatience is how long the next meeting waits for the last one's webhooks.
+// endedTimeout is how long the next meeting waits for the last one's webhooks.
 // Any that are left then go out ahead of its own, and a few may be repeated.
-const endedPatience = time.Second
+const endedTimeout = time.Second
 
 // meeting starts and ends the meetings in a room's log, and decides when the log itself can go.
 type meeting struct {
@@ -179,16 +179,16 @@ func (m *meeting) restRecorders() {
 	m.dormant = dormant
 }
 
-// passDeadlines counts the last 30 s before each deadline on the awake clock, so that people can still come after an outage of any length.
+// transferTokenDeadlines counts the last 30 s before each deadline on the awake clock, so that people can still come after an outage of any length.
 // Apps repeat their calls more slowly, so keys also get back all the time that this owner has spent in outages.
-func (m *meeting) passDeadlines() {
+func (m *meeting) transferTokenDeadlines() {
 	if m.lapse != nil && m.longSince(m.lapseSince) {
 		m.journal.propose(m.lapse)
 		m.lapse = nil
 	}
 	if m.lapse == nil {
 		then, outages := m.clock()+ResumeWindow, max(m.clock()-m.since-m.awake, 0)
-		m.lapse, m.lapseSince = cmp.Or(m.state.PassDeadlines(then), m.state.DropKeys(then-outages)), m.awake
+		m.lapse, m.lapseSince = cmp.Or(m.state.TransferTokenDeadlines(then), m.state.DropKeys(then-outages)), m.awake
 	}
 }
 
@@ -203,7 +203,7 @@ func (m *meeting) tick() (_ clusterpb.Release_Reason, release bool) {
 	}
 	m.logWait()
 	m.restRecorders()
-	m.passDeadlines()
+	m.transferTokenDeadlines()
 	if m.wanted != 0 {
 		m.tickWithin(busyTickInterval)
 	}
@@ -213,11 +213,11 @@ func (m *meeting) tick() (_ clusterpb.Release_Reason, release bool) {
 	// An ended meeting's log is deleted once nothing depends on it. If its name is wanted
 	// before that, the log is claimed again and the next meeting goes on in it.
 	awaitsMovers := m.state.KeepsInvitations() ||
-		m.state.KeepsPasses() //mutant:pass-keeps-log
+		m.state.KeepsTransferTokens() //mutant:pass-keeps-log
 	needed := awaitsMovers || m.clock() < m.state.NeededUntil() || m.state.DropKeys(m.clock()) != nil
 	switch owes := m.webhooks.owes(); {
 	case !owes && m.longSince(max(m.held, m.used)) && !needed:
-	case m.wanted == 0, owes && m.clock()-m.wanted < endedPatience:
+	case m.wanted == 0, owes && m.clock()-m.wanted < endedTimeout:
 		return 0, false
 	default:
 		return clusterpb.Release_REASON_RECLAIM, true

@@ -126,11 +126,11 @@ func (m *movers) awaitsAnybody(v *move) bool {
 
 // awaitsInvitations asks the other room about those people of a move of whom it has said nothing yet.
 func (m *movers) awaitsInvitations(v *move) bool {
-	now, patience := m.clock(), inviteWait
+	now, timeout := m.clock(), inviteWait
 	if len(v.invited) > 0 {
-		patience = newcomersWait
+		timeout = newcomersWait
 	}
-	if !m.leavesRoom(v.Moving) || v.age(now) >= patience {
+	if !m.leavesRoom(v.Moving) || v.age(now) >= timeout {
 		return false
 	}
 	unanswered := func(id uint32) bool {
@@ -143,7 +143,7 @@ func (m *movers) awaitsInvitations(v *move) bool {
 	if v.asked != 0 && now-v.asked < inviteRepeat {
 		return true
 	}
-	invite := &clusterpb.Invite{From: m.name, To: v.To, FromLife: uint64(m.state.MeetingID()), AskedUs: v.id}
+	invite := &clusterpb.Invite{From: m.name, To: v.To, FromMeetingId: uint64(m.state.MeetingID()), AskedUs: v.id}
 	for _, id := range v.Participants {
 		if who := m.state.Member(id).GetParticipant(); unanswered(id) {
 			grants := &signalpb.Grants{Hidden: who.Grants.GetHidden(), Moderate: who.Grants.GetModerate()}

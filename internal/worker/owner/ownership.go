@@ -26,9 +26,9 @@ const (
 	// stageLength is how long an owner stays with one kind of work before it turns to the next.
 	stageLength = 5 * time.Millisecond
 
-	// CutOffPatience outlasts the store's wait before it moves the rooms of
+	// CutOffTimeout outlasts the store's wait before it moves the rooms of
 	// workers that it alone has lost.
-	CutOffPatience = 6 * time.Second
+	CutOffTimeout = 6 * time.Second
 )
 
 // Phase is where an owner is between its claim and its end. It only moves forward.
@@ -141,7 +141,7 @@ func (o *ownership) expectsStore(storeHint bool) bool {
 		return up
 	}
 	o.cutOffSince = cmp.Or(o.cutOffSince, o.clock())
-	return o.clock()-o.cutOffSince < CutOffPatience
+	return o.clock()-o.cutOffSince < CutOffTimeout
 }
 
 // outage counts a change that could not commit soon, and says why.

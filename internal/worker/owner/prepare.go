@@ -79,7 +79,7 @@ type Preparation struct {
 
 // NewPreparation takes a Prepare that has a whole log.
 func NewPreparation(m *clusterpb.Prepare, keys replica.Sealer) *Preparation {
-	p := &Preparation{keys: keys, lineage: m.Kept.GetHistory(), epoch: epochs.Epoch(m.Log.GetClaim().GetEpoch()), unloaded: actor.NewMailbox[*clusterpb.Prepare]()}
+	p := &Preparation{keys: keys, lineage: m.Kept.GetLineage(), epoch: epochs.Epoch(m.Log.GetClaim().GetEpoch()), unloaded: actor.NewMailbox[*clusterpb.Prepare]()}
 	p.add(m)
 	return p
 }
@@ -108,7 +108,7 @@ func (p *Preparation) ContinuedBy(assign *clusterpb.Assign) bool {
 func (p *Preparation) followedBy(rest *logpb.Log, after uint64, kept *clusterpb.Kept, epoch epochs.Epoch) bool {
 	misfit := after != p.last || //mutant:prepared-position
 		rest.GetFirst() != p.last+1 || //mutant:prepared-gap
-		kept.GetHistory() != p.lineage || //mutant:prepared-lineage
+		kept.GetLineage() != p.lineage || //mutant:prepared-lineage
 		epoch != p.epoch
 	return !misfit
 }

@@ -18,9 +18,9 @@ const (
 	// CutOffWindow is the same for somebody who may have lost media to a handoff, and has no signalling.
 	// Without signalling the client cannot learn its new route, however healthy it is.
 	CutOffWindow = 5 * time.Minute
-	// TetherWindow is how long a participant whose DTLS ends in a gateway may be without that, whatever her media does.
+	// GatewayLossTimeout is how long a participant whose DTLS ends in a gateway may be without that, whatever her media does.
 	// Her data channels are dead meanwhile, and unanswered checks are all that some clients notice.
-	TetherWindow = 10 * time.Second
+	GatewayLossTimeout = 10 * time.Second
 	// absenceStep is how often a growing absence is logged, so that the next owner goes on with the count.
 	absenceStep = 5 * time.Second
 	// mediaSilence outlasts the interval of RTCP reports, which is all that a listener sends.
@@ -92,8 +92,8 @@ func (a *attendance) check(now time.Duration) {
 		if there && !room.Unsignalled(member) {
 			window = CutOffWindow
 		}
-		if room.Tethered(member) { //mutant:tether
-			window, p.absentSince = TetherWindow, absentSince
+		if room.HasGatewayDTLS(member) { //mutant:tether
+			window, p.absentSince = GatewayLossTimeout, absentSince
 		}
 		if seconds := a.absenceToLog(p, window); seconds != member.AbsentS {
 			absences = append(absences, &logpb.Absence{Participant: id, Seconds: seconds})
@@ -142,7 +142,7 @@ func (a *attendance) absenceToLog(p *person, window time.Duration) uint32 {
 // It had then begun one with an earlier owner, and will not begin again.
 func (a *attendance) needsNewTransport(p *person) bool {
 	lostHandshake := !p.keyed && p.routed == 0 && a.awake-p.absentSince > handshake.Timeout
-	return p.hasRotated() || lostHandshake
+	return p.hasChangedSSRCs() || lostHandshake
 }
 
 // mayBeThere reports that nothing shows somebody with keys to have gone. Logged is the last such verdict.

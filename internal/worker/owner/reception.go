@@ -92,7 +92,7 @@ func (r *reception) serve() {
 		s := r.queue[0]
 		r.queue[0], r.queue = nil, r.queue[1:]
 		// An outage or a partition may have kept a drain's successor from hearing of its claim. Slots
-		// must then go on rotating here, which takes a way to the clients.
+		// must then go on changing SSRCs here, which takes a way to the clients.
 		successorInDoubt := r.phase == Replaced && (s.resume.GetFallback() || !r.storeUp())
 		fallback := s.resume != nil && successorInDoubt //mutant:fallback-resume
 		if r.phase == Running && !s.command.GetInspect() {
@@ -143,7 +143,7 @@ func (r *reception) answerTo(s *Session) func(*clusterpb.FromWorker) {
 
 func (r *reception) command(s *Session) {
 	answer := func(outcome *signalpb.Event, meetingID epochs.MeetingID) {
-		r.answerTo(s)(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Outcome{Outcome: outcome}, Life: uint64(meetingID)})
+		r.answerTo(s)(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Outcome{Outcome: outcome}, MeetingId: uint64(meetingID)})
 	}
 	if !r.requests.command(s, answer) {
 		r.detach(s)
@@ -151,7 +151,7 @@ func (r *reception) command(s *Session) {
 }
 
 func (r *reception) join(s *Session) {
-	if r.state.PassLapsed(s.join.Admission, r.clock()) { //mutant:pass-lapses
+	if r.state.TransferTokenLapsed(s.join.Admission, r.clock()) { //mutant:pass-lapses
 		s.join.Expired = s.join.Admission
 	}
 	isNew := r.state.Holder(s.join.Secret) == 0
@@ -168,10 +168,10 @@ func (r *reception) join(s *Session) {
 	join := s.join
 	if logged, refusal := r.requests.join(s); refusal != nil {
 		// She may have been moved before she heard that she was in, or without hearing of it.
-		s.pass = r.state.PassFor(joining.HashSecret(join.Secret))
+		s.transferToken = r.state.TransferTokenFor(joining.HashSecret(join.Secret))
 		goodToken := join.Expired == nil && !r.state.Barred(identityOf(s), join.Admission.IssuedUs, r.clock())
-		if s.pass == nil && goodToken && refusal.Code == signalpb.Error_CODE_GONE {
-			s.pass = r.state.PassOfStay(join.Admission)
+		if s.transferToken == nil && goodToken && refusal.Code == signalpb.Error_CODE_GONE {
+			s.transferToken = r.state.TransferTokenOfSession(join.Admission)
 		}
 		r.refuse(s, refusal)
 		return
@@ -227,7 +227,7 @@ func (r *reception) join(s *Session) {
 	})
 }
 
-// turnAwayUnwanted ends a join that has no stay, and whose client has given it up or been told to. It reports whether this is one.
+// turnAwayUnwanted ends a join that has no session, and whose client has given it up or been told to. It reports whether this is one.
 func (r *reception) turnAwayUnwanted(s *Session) bool {
 	switch {
 	case s.join.Unverified:
@@ -278,7 +278,7 @@ func (r *reception) resume(s *Session) bool {
 	if p != nil && resume.Position == 0 && room.Unsignalled(r.state.Member(p.id)) {
 		resume.Position = r.journal.Committed()
 	}
-	earlierMeeting := resume.Life != 0 && r.state.MeetingID().Follows(epochs.Epoch(resume.Life)) //mutant:resume-meeting
+	earlierMeeting := resume.MeetingId != 0 && r.state.MeetingID().Follows(epochs.Epoch(resume.MeetingId)) //mutant:resume-meeting
 	switch {
 	case r.state.Forked(resume):
 		r.inviteBack(s, "the store has lost changes that this client may have seen")
@@ -295,8 +295,8 @@ func (r *reception) resume(s *Session) bool {
 	case !r.retention.holds(resume.Position) && !r.retention.awaits(resume.Position): //mutant:await-history
 		r.audience.loseFeed(s, p.id, closed(r.epoch, recordsGone()))
 	case p.lacksSSRC(resume.Ssrcs): //mutant:rotate-past
-		// The Route must not take the client back, so the transport rotates first.
-		p.peer.RotatePast(resume.Ssrcs, s)
+		// The Route must not take the client back, so the transport changes SSRC first.
+		p.peer.ChangeSSRCsPast(resume.Ssrcs, s)
 		resume.Ssrcs = nil
 	default:
 		p.peer.ResumeSequence(resume.TransportSequence)
@@ -311,10 +311,10 @@ func (r *reception) resume(s *Session) bool {
 // turnAway ends the resume of somebody who is not in the room.
 func (r *reception) turnAway(s *Session) {
 	resume := s.resume
-	over := r.state.Over(epochs.Epoch(resume.Life))
+	over := r.state.Over(epochs.Epoch(resume.MeetingId))
 	timedOut := !over && r.state.TimedOut(resume.Secret)
-	s.pass = r.state.PassFor(joining.HashSecret(resume.Secret)) //mutant:pass-at-resume
-	wasIn := s.pass != nil || timedOut || r.state.Spent(resume.Secret) || r.state.Outlived(resume.Secret)
+	s.transferToken = r.state.TransferTokenFor(joining.HashSecret(resume.Secret)) //mutant:pass-at-resume
+	wasIn := s.transferToken != nil || timedOut || r.state.Spent(resume.Secret) || r.state.Outlived(resume.Secret)
 	switch {
 	case wasIn && (r.retention.awaits(resume.Position) || s.gateway.conn.Full(r.name)):
 		r.park(s)
@@ -334,7 +334,7 @@ func (r *reception) turnAway(s *Session) {
 				return last
 			})
 		})
-	case !r.state.Continues(), resume.Life != 0 && !over:
+	case !r.state.Continues(), resume.MeetingId != 0 && !over:
 		r.audience.hangUp(s, r.state.WhyGone(resume))
 	default:
 		r.inviteBack(s, "the store began a new era")

@@ -7,7 +7,7 @@ import (
 
 // regulars knows whose join adds nobody to the worker's load: those who are in the room, and those who have just left it, as in a reload.
 type regulars struct {
-	// byIdentity has the id of each one's last stay. The worker reads it before a join waits for its turn.
+	// byIdentity has the id of each one's last session. The worker reads it before a join waits for its turn.
 	byIdentity sync.Map
 	// leavers is oldest first.
 	leavers []leaver

@@ -79,7 +79,7 @@ func (r *requests) mayReplace(s *Session) bool {
 	if !isNew || r.state.Identified(identityOf(s)) == nil {
 		return false
 	}
-	timely := r.state.Late(s.join.Secret, epochs.Epoch(s.join.Life), s.join.Admission) == nil
+	timely := r.state.Late(s.join.Secret, epochs.Epoch(s.join.MeetingId), s.join.Admission) == nil
 	return timely && (s.IsRetry() || r.commitsSoon(s.storeHint))
 }
 
@@ -103,7 +103,7 @@ func (r *requests) join(s *Session) (logged bool, refusal *signalpb.Error) {
 	if t := admission.Transport; t.GetUnsignalled() && t.GetRelayed() && !r.host.Plane.HasRelays() {
 		refusal = cmp.Or(refusal, room.NoRelay())
 	}
-	switch late := r.state.Late(secret, epochs.Epoch(s.join.Life), admission); {
+	switch late := r.state.Late(secret, epochs.Epoch(s.join.MeetingId), admission); {
 	// A client that is told to join again, or that its token has expired, may fetch a fresh one, which would lift a removal.
 	case late.GetCode() != signalpb.Error_CODE_GONE && refusal.GetCode() == signalpb.Error_CODE_FORBIDDEN:
 		return false, refusal

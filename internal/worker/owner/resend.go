@@ -8,8 +8,8 @@ import (
 const (
 	// resendWindow is how much backlog a worker sends a new leader for each commit that it hears of.
 	resendWindow = 32 << 10
-	// resendPatience moves the queue on if what was sent gets no answer, as when its room was revoked.
-	resendPatience = 100 * time.Millisecond
+	// resendTimeout moves the queue on if what was sent gets no answer, as when its room was revoked.
+	resendTimeout = 100 * time.Millisecond
 )
 
 // resendQueue paces the rooms that have uncommitted entries for one shard's new leader.
@@ -41,7 +41,7 @@ func (q *resendQueue) add(b backlog, now time.Duration) {
 func (q *resendQueue) advance(answered bool, now time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if answered || now-q.opened > resendPatience {
+	if answered || now-q.opened > resendTimeout {
 		q.sent, q.opened = 0, now
 		q.release()
 	}

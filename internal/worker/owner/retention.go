@@ -33,8 +33,8 @@ const (
 	// SnapshotGrowth and maxUncommittedSize, which keeps it under the size at which the store trims it.
 	maxKept = roomlog.KeptSize
 
-	// A request for older records is repeated after fetchPatience.
-	fetchPatience = 500 * time.Millisecond
+	// A request for older records is repeated after fetchTimeout.
+	fetchTimeout = 500 * time.Millisecond
 )
 
 // retention decides when a room's log gets a snapshot, and how much of its past is kept.
@@ -130,7 +130,7 @@ func (h *retention) fetch(now time.Duration) {
 }
 
 func (h *retention) ask() {
-	h.fetchDue = h.clock() + fetchPatience
+	h.fetchDue = h.clock() + fetchTimeout
 	h.toStore(&clusterpb.ToStore{Kind: &clusterpb.ToStore_ReadHistory{ReadHistory: &clusterpb.ReadHistory{
 		Room: h.name, Epoch: h.epoch, Before: h.fetchBefore,
 	}}})

@@ -44,8 +44,8 @@ type Session struct {
 	storeConfirmed bool
 	// move is the one that it has asked for and that waits, or nil.
 	move *move
-	// pass goes with its last message, if its participant has been moved.
-	pass *logpb.Pass
+	// transferToken goes with its last message, if its participant has been moved.
+	transferToken *logpb.TransferToken
 }
 
 // Room returns the name of the room that the session is for.
@@ -110,7 +110,7 @@ func (s *Session) abandon() {
 // finish sends a session's last message.
 func (s *Session) finish(m *clusterpb.FromWorker) {
 	if s.end() {
-		m.Pass = s.pass
+		m.TransferToken = s.transferToken
 		s.send(m)
 	}
 }
@@ -157,5 +157,7 @@ func byGateway(sessions []*Session) (groups [][]*Session) {
 	return groups
 }
 
-// TurnsBack reports that a join is for the meeting that its pass came from, which was carrying her a moment ago.
-func (s *Session) TurnsBack() bool { return joining.LeadsBack(s.join.GetAdmission().GetPass()) }
+// TurnsBack reports that a join is for the meeting that its transfer token came from, which was carrying her a moment ago.
+func (s *Session) TurnsBack() bool {
+	return joining.LeadsBack(s.join.GetAdmission().GetTransferToken())
+}

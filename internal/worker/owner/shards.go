@@ -36,7 +36,7 @@ func (s *ShardStatuses) Note(shard int, status *clusterpb.Standing) (announce bo
 	s.byShard[shard] = status
 	s.published.Store(new(maps.Clone(s.byShard)))
 	last := s.announced[shard]
-	announce = status.NoticeOwed && (status.Era != last.GetEra() || status.History != last.GetHistory())
+	announce = status.NoticeOwed && (status.Era != last.GetEra() || status.Lineage != last.GetLineage())
 	if announce {
 		s.announced[shard] = status
 	}

@@ -52,7 +52,7 @@ type freezeReport struct {
 	number, track uint32
 }
 
-// summaries measures each stay for its summary, and logs enough of that for the summary to outlast this owner.
+// summaries measures each session for its summary, and logs enough of that for the summary to outlast this owner.
 type summaries struct {
 	*ownership
 	journal *journal
@@ -207,7 +207,7 @@ func (s *summaries) judge(p *person, endedBy time.Duration) {
 
 // notePath is for a client whose gateway cannot tell which way its media takes.
 func (*summaries) notePath(p *person, stats plane.PeerStats) {
-	if stats.Peer.Transport.Tethered {
+	if stats.Peer.Transport.GatewayDTLS {
 		p.unlogged.Paths = summary.WithPaths(p.unlogged.Paths, map[bool]string{true: "tcp", false: "udp"}[stats.Stream])
 	}
 }
@@ -247,7 +247,7 @@ func (e *experience) takeTally(now time.Duration) *logpb.Tally {
 	return t
 }
 
-// of returns the summary of a stay so far.
+// of returns the summary of a session so far.
 func (s *summaries) of(member *logpb.Member) *signalpb.Summary {
 	now, p := s.clock(), s.people[member.Participant.Id]
 	if p == nil { // Her join has yet to commit.
@@ -258,7 +258,7 @@ func (s *summaries) of(member *logpb.Member) *signalpb.Summary {
 	return summary.Of(member, summary.Sum(p.unlogged, uncounted), now)
 }
 
-// endedBy returns the summaries of the stays that an event is about to end.
+// endedBy returns the summaries of the sessions that an event is about to end.
 func (s *summaries) endedBy(event *signalpb.Event) (all []*signalpb.Summary) {
 	var members []*logpb.Member
 	if left := s.state.Member(event.GetLeft().GetParticipant()); left != nil {

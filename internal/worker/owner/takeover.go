@@ -42,7 +42,7 @@ func (o *Owner) load(assign *clusterpb.Assign, prepared *Preparation) error {
 		// The old owner takes about as long to stop and export as the rest of this does.
 		o.incoming.ask()
 	}
-	o.transports.lineage = cmp.Or(o.claim.History, o.host.Store.History(o.shard)) // A new era's claims name none.
+	o.transports.lineage = cmp.Or(o.claim.Lineage, o.host.Store.Lineage(o.shard)) // A new era's claims name none.
 	o.restore(&loaded.keyring, drained)
 	if drained { //mutant:await-handoff
 		o.incoming.heard = o.clock()
@@ -103,7 +103,7 @@ func (o *Owner) vouch() {
 	if o.phase != Running {
 		return
 	}
-	lineage := o.host.Store.History(o.shard)
+	lineage := o.host.Store.Lineage(o.shard)
 	o.transports.enterLineage(lineage)
 	if entry := o.state.Vouch(lineage); entry != nil {
 		o.journal.propose(entry)

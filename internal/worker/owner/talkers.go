@@ -36,13 +36,13 @@ func (t *talkers) hear(e plane.Talking) (news bool) {
 	}
 	t.compose(e.Tracks, e.Levels)
 	for _, sub := range t.audience.subscriptions {
-		var tethered []*Session
+		var withGatewayDTLS []*Session
 		for _, s := range sub.live {
-			if s.person.peer.Transport.Tethered && !s.LinkFull() {
-				tethered = append(tethered, s)
+			if s.person.peer.Transport.GatewayDTLS && !s.LinkFull() {
+				withGatewayDTLS = append(withGatewayDTLS, s)
 			}
 		}
-		sendToAll(tethered, t.message, t.audience.crowdWait())
+		sendToAll(withGatewayDTLS, t.message, t.audience.crowdWait())
 	}
 	return false
 }

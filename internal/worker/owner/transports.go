@@ -44,8 +44,8 @@ type transport struct {
 	connection connection
 }
 
-// hasRotated reports whether any slot has left its first SSRC, or is about to.
-func (t *transport) hasRotated() bool {
+// hasChangedSSRCs reports whether any slot has left its first SSRC, or is about to.
+func (t *transport) hasChangedSSRCs() bool {
 	return slices.Max(t.ssrcs) > index.InitialSSRC(index.FirstAudio+len(t.ssrcs)-1)
 }
 
@@ -86,7 +86,7 @@ func (t *transports) connect(p *person, member *logpb.Member) {
 func (t *transports) describe(p *person, description *signalpb.Transport, counter uint64) plane.Transport {
 	return plane.Transport{
 		ID: ice.NewID(t.name, p.id, p.identity, counter, description.Fingerprint), Fingerprint: description.Fingerprint,
-		Relayed: description.Relayed, Unsignalled: description.Unsignalled, Passive: description.DtlsPassive, Tethered: description.GatewayDtls,
+		Relayed: description.Relayed, Unsignalled: description.Unsignalled, Passive: description.DtlsPassive, GatewayDTLS: description.GatewayDtls,
 	}
 }
 
@@ -109,7 +109,7 @@ func (t *transports) grow(p *person, added []signalpb.SlotKind) {
 	if p.keyed {
 		p.peer.GrowSlots(added)
 	} else {
-		t.rotated(p, initialSSRCs(p.firstAdded+len(added)), false)
+		t.ssrcsChanged(p, initialSSRCs(p.firstAdded+len(added)), false)
 	}
 }
 
@@ -181,7 +181,7 @@ func (t *transports) with(peer *plane.Peer, f func(*person)) {
 	}
 }
 
-func (t *transports) rotated(p *person, ssrcs []uint32, confirm bool) {
+func (t *transports) ssrcsChanged(p *person, ssrcs []uint32, confirm bool) {
 	news := !slices.Equal(p.ssrcs, ssrcs)
 	p.ssrcs, p.confirm = ssrcs, confirm
 	if news {
@@ -245,7 +245,7 @@ func (t *transports) handshaken(p *person, agreed plane.Handshaken) {
 		if t.lineage != proposedIn {
 			t.media.Freeze() // The keys may have committed in both.
 		}
-		if agreed.Peer.Transport.Tethered {
+		if agreed.Peer.Transport.GatewayDTLS {
 			t.tell(p, t.route(p))
 		}
 	})
@@ -256,7 +256,7 @@ func (t *transports) checkpoint(c plane.Checkpoint) {
 	if t.phase == Running {
 		t.journal.propose(&logpb.Entry{Detail: &logpb.Entry_Checkpoint{Checkpoint: c.Entry}})
 		t.journal.after(func() {
-			t.enterLineage(t.host.Store.History(t.shard))
+			t.enterLineage(t.host.Store.Lineage(t.shard))
 			t.media.Commit(c)
 		})
 	}

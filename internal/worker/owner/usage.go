@@ -16,7 +16,7 @@ type usage struct {
 }
 
 func newUsage(p *person, now time.Duration) usage {
-	if p.peer.Transport.Tethered {
+	if p.peer.Transport.GatewayDTLS {
 		return usage{metered: now, receiver: model.ReceiverIdentity(p.identity)}
 	}
 	return usage{metered: now}

@@ -33,7 +33,7 @@ func identityOf(join *Session) string { return join.join.Admission.GetParticipan
 // hold keeps a guest's join, once the entry that lists the guest has committed. Those that it pushes out go to decideAgain.
 func (w *waitingRoom) hold(s *Session, decideAgain func(*Session)) {
 	// From here on the join is for this meeting alone, and needs neither a fresh token nor a second seat.
-	s.join.Life, s.join.Expired, s.WorkerFull = w.epoch, nil, false
+	s.join.MeetingId, s.join.Expired, s.WorkerFull = w.epoch, nil, false
 	delete(w.seen, identityOf(s))
 	w.journal.after(func() {
 		if s.ended.Load() {

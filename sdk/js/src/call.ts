@@ -151,7 +151,7 @@ export class Call {
         urls: this.#urls,
         gate: this.#gate,
         wantedAt: this.#wantedAt,
-        previous: moving ? undefined : this.session?.lastStay,
+        previous: moving ? undefined : this.session?.lastSession,
         move: this.#move,
         store: this.session?.store,
         renewsToken: typeof source === "function" && !this.session?.tokenRefused,
@@ -333,7 +333,7 @@ export class Call {
       this.hearing.growth.joined(session, audioSlots.length);
       const notices = this.roster.load(attached.roster);
       this.#setGrants(attached.grants);
-      // The last stay's departures come first, and a request made from one of them has the old ids.
+      // The last session's departures come first, and a request made from one of them has the old ids.
       const departures = notices.filter(([name]) => name === "left" || name === "unpublished");
       this.#announce(departures);
       this.rejoining = false;

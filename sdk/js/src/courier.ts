@@ -6,20 +6,20 @@ import { type Outgoing, Socket } from "./socket.js";
 import { backoffMs, sleep } from "./timing.js";
 
 // A room keeps the place of somebody who was there at a crash for five minutes.
-const patienceMs = 300_000;
+const timeoutMs = 300_000;
 // In the middle of an upgrade, a withdrawal is `invalid` to some gateways and not to others.
 const passedOn = ["unavailable", "invalid"];
 
 /** Gets a session's last messages to some gateway, over connections of their own. It goes on after the call has closed. */
 export async function deliver(urls: readonly string[], messages: Outgoing[]): Promise<void> {
-  const deadline = performance.now() + patienceMs;
+  const deadline = performance.now() + timeoutMs;
   for (let tries = 0; performance.now() < deadline; tries++) {
     if (await deliverTo(urls[tries % urls.length] ?? "", messages)) return;
     if (tries + 1 >= urls.length) await sleep(backoffMs(tries + 1));
   }
 }
 
-/** Resolves with whether the gateway took them: it answered a ping behind them, or knows the stay to be over. */
+/** Resolves with whether the gateway took them: it answered a ping behind them, or knows the session to be over. */
 function deliverTo(url: string, messages: Outgoing[]): Promise<boolean> {
   return new Promise((resolve) => {
     const end = (taken: boolean) => {

@@ -2,7 +2,7 @@ import { sleep } from "./timing.js";
 
 // A decoder that can go on has begun after the first of these, and takes another frame within the second.
 const settleMs = 50;
-const patienceMs = 200;
+const timeoutMs = 200;
 const looks = 4;
 
 /**
@@ -17,7 +17,7 @@ export async function watchDecoder(receiver: RTCRtpReceiver, idle: () => void): 
   };
   const before = await decodedAfter(settleMs + (receiver.jitterBufferTarget ?? 0));
   for (let look = 0; before !== undefined && look < looks; look++) {
-    if ((await decodedAfter(patienceMs)) !== before) return;
+    if ((await decodedAfter(timeoutMs)) !== before) return;
     idle();
   }
 }

@@ -88,7 +88,7 @@ export class Encryption {
     if (before?.join() !== this.#keys[0]?.join()) this.listener.rekeyed();
   }
 
-  /** Call it at each join. Being given keys, the gate's worker forgets what it knew of the last stay's tracks. */
+  /** Call it at each join. Being given keys, the gate's worker forgets what it knew of the last session's tracks. */
   joining(): void {
     if (this.#keys) this.listener.keys(this.#keys);
   }

@@ -5,7 +5,7 @@ import { idleIntervalMs, probeMarginMs, silenceMs } from "./timing.js";
  * How long a silence may last before the worker is asked for a probe. Reach asks for an idle client's
  * first one after the idle interval, so the verdict rests on two.
  */
-const patienceMs = { steady: 450, idle: idleIntervalMs + silenceMs, changing: 2200 };
+const timeoutMs = { steady: 450, idle: idleIntervalMs + silenceMs, changing: 2200 };
 /** Traffic is steady once so many looks in a row have each found more. */
 const steadyLooks = 3;
 /** A route that comes later than this was held up with everything else. */
@@ -41,7 +41,7 @@ export class Fallback {
   }
 
   changing(now: number): boolean {
-    return now - this.#resetAt < patienceMs.changing;
+    return now - this.#resetAt < timeoutMs.changing;
   }
 
   framesStopped(now: number): void {
@@ -67,8 +67,8 @@ export class Fallback {
 
   #overdue(now: number): boolean {
     const silentMs = now - this.#heardAt;
-    if (this.#looks >= steadyLooks) return silentMs >= patienceMs.steady;
-    return silentMs >= patienceMs.idle && !this.changing(now);
+    if (this.#looks >= steadyLooks) return silentMs >= timeoutMs.steady;
+    return silentMs >= timeoutMs.idle && !this.changing(now);
   }
 
   probed(now: number): void {

@@ -6,11 +6,11 @@ import { type Outgoing, Socket } from "./socket.js";
 import { Spelling } from "./spelling.js";
 import {
   backoffMs,
-  dialPatienceMs,
   dialTimeoutMs,
+  dialWaitLimitMs,
   joinProbes,
   joinProbingMs,
-  pongPatience,
+  pongTimeoutFactor,
   quickDials,
   settledAfterMs,
   silenceMs,
@@ -59,7 +59,7 @@ function settled({ attached, guest = false, began }: Connection): boolean {
 export class Gateways {
   /** Why the newest attempt to attach failed. */
   obstacle = new LanternError("unavailable", "the gateway did not answer the join");
-  /** The end of the patience of the last connection that followed a silent one. */
+  /** The end of the timeout of the last connection that followed a silent one. */
   slowUntil = Number.NEGATIVE_INFINITY;
   /** The gateway that most recently was sent the join, or attached the session. */
   lastUrl = "";
@@ -175,7 +175,7 @@ export class Gateways {
       const lastDialMs = this.#lastDialMs ?? (length > 1 ? 0 : assumedDialMs);
       const patient = this.#current && !this.#current.socket.hurried;
       this.#run.unanswered = Math.max(this.#run.unanswered + 1, patient ? quickDials : 0);
-      this.#dialAfter(dialPatienceMs(this.#run.unanswered, lastDialMs));
+      this.#dialAfter(dialWaitLimitMs(this.#run.unanswered, lastDialMs));
     }
     const url = this.urls[index] ?? "";
     const spelling = Spelling.of(url);
@@ -188,7 +188,7 @@ export class Gateways {
       position: () => this.listener.position(),
       message: (message) => this.#admit(connection, message),
       pong: () => {
-        if (connection.attached || connection.guest) [this.#unproven, socket.patience] = [0, 1];
+        if (connection.attached || connection.guest) [this.#unproven, socket.timeoutFactor] = [0, 1];
       },
       silent: (silent) => connection === this.#current && this.#silent(connection, silent),
       lost: (why) => {
@@ -226,10 +226,10 @@ export class Gateways {
 
   #adopt(connection: Connection): void {
     if (this.#current?.socket.silent) {
-      const waitMs = silenceMs * pongPatience(++this.#unproven);
+      const waitMs = silenceMs * pongTimeoutFactor(++this.#unproven);
       if (waitMs < longestRosterMs) this.slowUntil = performance.now() + waitMs;
     }
-    connection.socket.patience = pongPatience(this.#unproven);
+    connection.socket.timeoutFactor = pongTimeoutFactor(this.#unproven);
     this.#release(false);
     this.#candidates = this.#candidates.filter((each) => each !== connection);
     this.#stopDialling(() => true);
@@ -293,7 +293,7 @@ export class Gateways {
   #receive(connection: Connection, message: ServerMessage): void {
     const { kind } = message;
     if (settled(connection) && !connection.socket.pinged)
-      [this.#unproven, connection.socket.patience] = [0, 1];
+      [this.#unproven, connection.socket.timeoutFactor] = [0, 1];
     if (kind.case === "waiting") this.listener.waiting(kind.value);
     else if (kind.case === "tryElsewhere") this.#tryElsewhere();
     else {
@@ -313,6 +313,6 @@ export class Gateways {
       return;
     }
     const age = performance.now() - (this.#candidates.at(-1)?.began ?? Number.NEGATIVE_INFINITY);
-    if (age >= dialPatienceMs(1, this.#lastDialMs ?? 0)) this.#dial(true);
+    if (age >= dialWaitLimitMs(1, this.#lastDialMs ?? 0)) this.#dial(true);
   }
 }

@@ -20,7 +20,7 @@ export class Growth {
   /** The last request was refused, so no slots are on their way. */
   refused = false;
   /** `count` is how many slots the room has agreed to. */
-  #stay: { session: Session; count: number; asking: boolean } | undefined;
+  #current: { session: Session; count: number; asking: boolean } | undefined;
   #wanted = 0;
 
   constructor(
@@ -30,41 +30,41 @@ export class Growth {
   ) {}
 
   joined(session: Session, count: number): void {
-    [this.#stay, this.#wanted, this.refused] = [{ session, count, asking: false }, 0, false];
+    [this.#current, this.#wanted, this.refused] = [{ session, count, asking: false }, 0, false];
   }
 
   /** Forgets a final refusal, since a grant has changed or the room may have been upgraded. */
   retry(): void {
-    if (!this.#stay?.asking) this.refused = false;
+    if (!this.#current?.asking) this.refused = false;
   }
 
   async want(count: number): Promise<void> {
     this.#wanted = count;
-    const stay = this.#stay;
-    if (!stay || stay.asking || this.refused) return;
+    const current = this.#current;
+    if (!current || current.asking || this.refused) return;
     const wait = backOff();
     const refused = (final?: unknown) => {
-      if (stay !== this.#stay) return;
+      if (current !== this.#current) return;
       this.refused = true;
       this.onRefusal(final);
     };
-    stay.asking = true;
+    current.asking = true;
     try {
-      while (stay === this.#stay && this.#wanted > stay.count) {
+      while (current === this.#current && this.#wanted > current.count) {
         const asked = this.#wanted;
         try {
-          await stay.session.request({ case: "growSlots", value: { [this.kind]: asked } }).decided;
-          [stay.count, this.refused] = [asked, false];
+          await current.session.request({ case: "growSlots", value: { [this.kind]: asked } }).decided;
+          [current.count, this.refused] = [asked, false];
         } catch (error) {
           refused();
           await wait(error);
         }
       }
-      if (stay === this.#stay) this.refused = false;
+      if (current === this.#current) this.refused = false;
     } catch (error) {
       refused(error);
     } finally {
-      stay.asking = false;
+      current.asking = false;
     }
   }
 }

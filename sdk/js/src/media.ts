@@ -30,9 +30,9 @@ export interface MediaListener {
 }
 
 // Browsers take 15 to 30 s to call a connection failed.
-const patienceMs = { secured: 3000, fresh: 10_000 };
+const timeoutMs = { secured: 3000, fresh: 10_000 };
 // How long the first ICE checks of a worker may go unanswered, before another way is tried.
-const directPatienceMs = { detour: 1200, relay: 2500 };
+const directTimeoutMs = { detour: 1200, relay: 2500 };
 const reachIntervalMs = 150;
 const checksIntervalMs = 2000;
 // How long after a sign of a new network a silence is blamed on that.
@@ -68,7 +68,7 @@ export class Media {
   /** When frames last stopped coming. */
   #stoppedAt = Number.NEGATIVE_INFINITY;
   #heardAt = Number.NEGATIVE_INFINITY;
-  #patience: ReturnType<typeof setTimeout> | undefined;
+  #giveUpTimer: ReturnType<typeof setTimeout> | undefined;
   #pathCheck: ReturnType<typeof setTimeout> | undefined;
   readonly #turnRenewal = setInterval(() => this.#renewTurn(), turnRenewalMs);
   readonly #checks: CheckReporter;
@@ -278,8 +278,8 @@ export class Media {
         if (!answered && peer === this.peer && !this.#closed) turn();
       }, waitMs);
     const checking = () => {
-      unlessAnswered(directPatienceMs.detour, () => peer.steering.canDetour && peer.steering.detour());
-      if (route.relayAddresses.length) unlessAnswered(directPatienceMs.relay, () => this.#turnToRelay());
+      unlessAnswered(directTimeoutMs.detour, () => peer.steering.canDetour && peer.steering.detour());
+      if (route.relayAddresses.length) unlessAnswered(directTimeoutMs.relay, () => this.#turnToRelay());
     };
     connection.addEventListener("iceconnectionstatechange", checking, { once: true });
   }
@@ -301,7 +301,7 @@ export class Media {
 
   close(): void {
     this.#closed = true;
-    clearTimeout(this.#patience);
+    clearTimeout(this.#giveUpTimer);
     clearTimeout(this.#pathCheck);
     clearInterval(this.#turnRenewal);
     clearInterval(this.#checksTimer);
@@ -377,7 +377,7 @@ export class Media {
   #watch(peer: Peer): void {
     const state = peer.connection.connectionState;
     if (state === "connected") {
-      if (!this.#broken) clearTimeout(this.#patience);
+      if (!this.#broken) clearTimeout(this.#giveUpTimer);
       this.flowing();
       this.#reportPathSoon();
     } else {
@@ -388,7 +388,7 @@ export class Media {
   }
 
   #giveUpLater(peer: Peer): void {
-    clearTimeout(this.#patience);
+    clearTimeout(this.#giveUpTimer);
     const giveUp = () => {
       if (!peer.secured) {
         const where = peer.route.addresses.join(" or ");
@@ -404,7 +404,7 @@ export class Media {
       }
       this.#rebuild();
     };
-    this.#patience = setTimeout(giveUp, peer.secured ? patienceMs.secured : patienceMs.fresh);
+    this.#giveUpTimer = setTimeout(giveUp, peer.secured ? timeoutMs.secured : timeoutMs.fresh);
   }
 
   async #rebuild(): Promise<void> {

@@ -90,7 +90,7 @@ export class Roster {
   policy = policyOf();
   #origin = Symbol();
 
-  /** Whether an entry dates from an earlier stay. A copy can be told only by what it holds. */
+  /** Whether an entry dates from an earlier session. A copy can be told only by what it holds. */
   outdated(entry: Participant | Track): boolean {
     if (origins.has(entry)) return origins.get(entry) !== this.#origin;
     if ("identity" in entry) return (this.participants.get(entry.id) ?? entry).identity !== entry.identity;

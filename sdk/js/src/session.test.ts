@@ -4,7 +4,7 @@ import { knownBug } from "../test/knownbug.js";
 import { gone } from "./errors.js";
 import { Error_Code, TransportSchema } from "./gen/signalpb/room_pb.js";
 import { ClientMessageSchema, ServerMessageSchema, Waiting_Reason } from "./gen/signalpb/signal_pb.js";
-import { Session, type Stay } from "./session.js";
+import { Session, type SessionId } from "./session.js";
 import { signalUrl } from "./socket.js";
 import { dialTimeoutMs, lastBackoffMs } from "./timing.js";
 
@@ -44,7 +44,7 @@ class Wire {
   }
 }
 
-function setUp(urls = ["a", "b"], ready = true, previous?: Stay, store?: bigint) {
+function setUp(urls = ["a", "b"], ready = true, previous?: SessionId, store?: bigint) {
   const listener = {
     attached: vi.fn(),
     served: vi.fn(),
@@ -378,13 +378,13 @@ test("a repeated join says its age, and the meeting that it waited for", () => {
   expect(Wire.newest.heard).toMatchObject([{ value: { ageMs: expect.closeTo(2000, -2), life: 5n } }]);
 });
 
-test("a rejoin names the last stay until there is another", () => {
+test("a rejoin names the last session until there is another", () => {
   let { session } = setUp();
-  expect(session.lastStay).toBeUndefined();
+  expect(session.lastSession).toBeUndefined();
   Wire.newest.say({ case: "attached", value: { participant: 4, life: 3n, roster: { life: 3n } } }, 5n);
   for (let rejoins = 0; rejoins < 2; rejoins++) {
     session.close(gone("lost"));
-    ({ session } = setUp(undefined, true, session.lastStay));
+    ({ session } = setUp(undefined, true, session.lastSession));
     expect(Wire.newest.heard).toMatchObject([
       { case: "join", value: { previous: { life: 3n, participant: 4 } } },
     ]);
@@ -404,11 +404,11 @@ test("a resume, a guest's retry and a rejoin all name the store of the call", ()
   Wire.newest.say({ case: "attached", value: { participant: 4, life: 3n, roster: { life: 3n } } }, 5n);
   greetsAgain("resume");
   session.close(gone("lost"));
-  setUp(undefined, true, session.lastStay, session.store);
+  setUp(undefined, true, session.lastSession, session.store);
   expect(Wire.newest.heard).toMatchObject([{ case: "join", value: { store: 7n } }]);
 });
 
-test("a stay ends if its meeting has changed", () => {
+test("a session ends if its meeting has changed", () => {
   const { listener } = setUp();
   Wire.newest.say({ case: "attached", value: { participant: 4, life: 1n, roster: { life: 1n } } });
   Wire.newest.onclose?.();

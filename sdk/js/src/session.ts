@@ -35,9 +35,9 @@ export interface SessionConfig {
   gate: ControlGate;
   /** When the application, or a move, asked for this room, if that was before the session was made. */
   wantedAt?: number;
-  /** The stay that this one continues, after a `REJOIN`. */
-  previous?: Stay | undefined;
-  /** The store of that stay. */
+  /** The session that this one continues, after a `REJOIN`. */
+  previous?: SessionId | undefined;
+  /** The store of that session. */
   store?: bigint | undefined;
   /** A token that is refused is worth replacing, even if it is new. */
   renewsToken?: boolean;
@@ -45,7 +45,7 @@ export interface SessionConfig {
 }
 
 /** A guest's has no participant. */
-export interface Stay {
+export interface SessionId {
   life: bigint;
   participant: number;
 }
@@ -130,10 +130,10 @@ export class Session {
     return this.#store || (this.config.store ?? 0n);
   }
 
-  /** The last stay that the client was told of, which a session that follows this one continues. */
-  get lastStay(): Stay | undefined {
-    const stay = { life: this.#life, participant: this.#attachment?.participant ?? 0 };
-    return this.#attachment ? stay : (this.config.previous ?? (this.#life ? stay : undefined));
+  /** The last that the client was told of, which the next session continues. */
+  get lastSession(): SessionId | undefined {
+    const own = { life: this.#life, participant: this.#attachment?.participant ?? 0 };
+    return this.#attachment ? own : (this.config.previous ?? (this.#life ? own : undefined));
   }
 
   /** Until when the connection may be bringing a large roster over a thin link. */
@@ -351,7 +351,7 @@ export class Session {
   }
 
   #feed({ first, last, events }: Feed): void {
-    // It is of a stay that the client never heard of, and a `Closed` follows.
+    // It is of a session that the client never heard of, and a `Closed` follows.
     if (!this.#attachment) return;
     if (first > this.#position + 1n) {
       this.#gateways.hangUp();

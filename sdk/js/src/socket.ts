@@ -50,7 +50,7 @@ export function signalUrl(address: string): string {
 export class Socket {
   silent = false;
   /** Stretches the wait for a pong. */
-  patience = 1;
+  timeoutFactor = 1;
   /** The next ping carries these, and goes out no later than a beat after the last. */
   checks: Checks | undefined;
   #socket: WebSocket | undefined;
@@ -65,7 +65,7 @@ export class Socket {
   /** When the last ping that was answered was sent. */
   #pongedAt = Number.NEGATIVE_INFINITY;
   /** What the pong that is due may take. */
-  #patienceMs = silenceMs;
+  #timeoutMs = silenceMs;
   /** The last pong, or else the dial, was late. */
   #slow = false;
 
@@ -132,7 +132,7 @@ export class Socket {
 
   /** The last ping was for a client that may be missing a handoff, or has yet to be served. */
   get hurried(): boolean {
-    return this.#patienceMs <= silenceMs;
+    return this.#timeoutMs <= silenceMs;
   }
 
   /** Tells whether a ping that left at a time, or later, has been answered. */
@@ -140,10 +140,10 @@ export class Socket {
     return this.#pongedAt >= at;
   }
 
-  ping(patienceMs = silenceMs): void {
-    if (this.#pongDue === undefined) this.#ask(patienceMs);
-    else if (patienceMs < this.#patienceMs) {
-      this.#patienceMs = patienceMs;
+  ping(timeoutMs = silenceMs): void {
+    if (this.#pongDue === undefined) this.#ask(timeoutMs);
+    else if (timeoutMs < this.#timeoutMs) {
+      this.#timeoutMs = timeoutMs;
       if (!this.silent) this.#awaitPong();
     }
   }
@@ -181,12 +181,12 @@ export class Socket {
     this.#pinger = setTimeout(() => this.#beat(), wait > 0 ? Math.ceil(wait) : beatIntervalMs);
   }
 
-  #ask(patienceMs: number): void {
+  #ask(timeoutMs: number): void {
     if (!this.#socket) return;
     this.send({ case: "ping", value: { checks: this.checks } });
     this.checks = undefined;
     if (this.#pongDue !== undefined) return;
-    [this.#askedAt, this.#patienceMs] = [performance.now(), patienceMs];
+    [this.#askedAt, this.#timeoutMs] = [performance.now(), timeoutMs];
     this.#awaitPong();
   }
 
@@ -194,9 +194,9 @@ export class Socket {
     const overdue = () => {
       this.#pongDue = setTimeout(() => this.#setSilent(true), queuedPongMs);
     };
-    const patienceMs = Math.max(silenceMs * this.patience, this.#patienceMs);
+    const timeoutMs = Math.max(silenceMs * this.timeoutFactor, this.#timeoutMs);
     clearTimeout(this.#pongDue);
-    this.#pongDue = setTimeout(overdue, patienceMs + 2 * this.#roundTrip);
+    this.#pongDue = setTimeout(overdue, timeoutMs + 2 * this.#roundTrip);
   }
 
   #receive(message: ServerMessage): void {

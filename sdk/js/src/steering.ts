@@ -15,9 +15,9 @@ import { silenceMs, stallMs } from "./timing.js";
 
 const arrivalPollMs = 10;
 // An ICE restart that leads to no nomination is repeated, after twice as long each time.
-const restartPatienceMs = { first: 1000, last: 4000 };
+const restartTimeoutMs = { first: 1000, last: 4000 };
 // On a detour the direct way is tried again, after twice as long each time.
-const returnPatienceMs = { first: 4000, last: 60_000 };
+const returnTimeoutMs = { first: 4000, last: 60_000 };
 // Firefox keeps the sockets of earlier TURN allocations until their connection closes, and can make none beyond about 120.
 const mostAllocations = 90;
 
@@ -54,7 +54,7 @@ export class Steering {
   #libwebrtc = false;
   #connected = false;
   /** How long the owner's nomination is waited for, or 0 if it is known to have come. */
-  #patienceMs = 0;
+  #timeoutMs = 0;
   /** The TURN allocations so far, and how many of them came before the last ICE restart. */
   readonly #allocations = { all: 0, earlier: 0 };
 
@@ -120,7 +120,7 @@ export class Steering {
       // Chromium does not replace the pair that it is using, so the same address takes a new socket.
       this.#regather ||= !promoted && route.addresses.join() === before.addresses.join();
       [this.#listsDetour, this.#detourMs] = [false, 0];
-      this.#awaitNomination(promoted ? stallMs : restartPatienceMs.first);
+      this.#awaitNomination(promoted ? stallMs : restartTimeoutMs.first);
     }
     this.#reviewSoon();
     return this.#restart;
@@ -135,7 +135,7 @@ export class Steering {
   /** Regathers, and also looks for a way through the standby. The owner prefers the direct one, if both work. */
   detour(): void {
     this.#listsDetour = true;
-    this.#awaitNomination(restartPatienceMs.first);
+    this.#awaitNomination(restartTimeoutMs.first);
     this.regather();
   }
 
@@ -146,9 +146,9 @@ export class Steering {
     this.#listsDetour = this.detoured;
   }
 
-  #awaitNomination(patienceMs: number): void {
+  #awaitNomination(timeoutMs: number): void {
     clearTimeout(this.#review);
-    [this.#review, this.#patienceMs] = [undefined, patienceMs];
+    [this.#review, this.#timeoutMs] = [undefined, timeoutMs];
   }
 
   /** Resolves once media goes to the present route's worker, with false if the route has changed first. */
@@ -177,7 +177,7 @@ export class Steering {
    */
   async astray(): Promise<boolean> {
     if (!this.#checklist || (await this.#way())) return false;
-    this.#patienceMs ||= restartPatienceMs.first;
+    this.#timeoutMs ||= restartTimeoutMs.first;
     this.#reviewSoon();
     return true;
   }
@@ -213,14 +213,14 @@ export class Steering {
   #reviewSoon(): void {
     const checklist = this.#checklist;
     if (!checklist || this.#review || !this.#connected || this.connection.signalingState === "closed") return;
-    if (!this.#patienceMs && !checklist.lacksStandby(this.peer.route())) return;
+    if (!this.#timeoutMs && !checklist.lacksStandby(this.peer.route())) return;
     const review = setTimeout(async () => {
       await this.peer.settled();
       const way = await this.#way();
       if (this.#review !== review) return;
-      const waitedMs = this.#patienceMs;
-      const { first, last } = restartPatienceMs;
-      this.#patienceMs = way ? 0 : Math.min(Math.max(2 * waitedMs, first), last);
+      const waitedMs = this.#timeoutMs;
+      const { first, last } = restartTimeoutMs;
+      this.#timeoutMs = way ? 0 : Math.min(Math.max(2 * waitedMs, first), last);
       this.#review = undefined;
       if (way) this.#arrived(way);
       // Without signalling, it may as well be that the standby has taken over.
@@ -228,12 +228,12 @@ export class Steering {
         this.#listsDetour = waitedMs >= first;
         this.regather();
       } else this.#reviewSoon();
-    }, this.#patienceMs || silenceMs);
+    }, this.#timeoutMs || silenceMs);
     this.#review = review;
   }
 
   #arrived(way: Way): void {
-    const { first, last } = returnPatienceMs;
+    const { first, last } = returnTimeoutMs;
     this.#detourMs = way === "detour" ? Math.min(2 * this.#detourMs || first, last) : 0;
     if (this.detoured) this.#review = setTimeout(() => this.detour(), this.#detourMs);
     else this.peer.enqueue(() => this.#addStandby());

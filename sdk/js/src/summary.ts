@@ -13,7 +13,7 @@ export interface Traffic {
   readonly loss: number;
 }
 
-/** How one's own stay has gone, under all the workers that served it. What is not known is undefined. */
+/** How one's own session has gone, under all the workers that served it. What is not known is undefined. */
 export interface Summary {
   readonly seconds: number;
   /** For how much of that time the figures are missing, as when they were lost with a crashed worker. */
@@ -80,7 +80,7 @@ function summaryOf(wire: WireSummary): Summary {
 
 const answerTimeoutMs = 10_000;
 
-/** Summarizer is one stay's part in its summary: it reports freezes to the room's owner, and asks that for the whole. */
+/** Summarizer is one session's part in its summary: it reports freezes to the room's owner, and asks that for the whole. */
 export class Summarizer {
   readonly freezes: Freezes;
   readonly #timer = setInterval(() => this.freezes.look(performance.now()), lookIntervalMs);

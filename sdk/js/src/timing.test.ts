@@ -30,8 +30,8 @@ test.each([
   ["a first failure", () => timing.backoffMs(1), 50, 100],
   ["many failures", () => timing.backoffMs(9999), 1000, 2000],
   ["a hint", () => timing.backoffMs(1, 4000), 4000, 6000],
-  ["a third dial", () => timing.dialPatienceMs(3, 50), 400, 500],
-  ["a fifth dial", () => timing.dialPatienceMs(5, 50), 1600, 2000],
+  ["a third dial", () => timing.dialWaitLimitMs(3, 50), 400, 500],
+  ["a fifth dial", () => timing.dialWaitLimitMs(5, 50), 1600, 2000],
 ])("the waits after %s are spread over their range", (_, wait, least, most) => {
   const waits = Array.from({ length: 1000 }, wait);
   expect(Math.min(...waits)).toBeGreaterThanOrEqual(least);

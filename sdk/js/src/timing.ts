@@ -41,7 +41,7 @@ export function backoffMs(failures: number, hintMs = 0): number {
 export const quickDials = 3;
 
 /** How long the newest of a number of unanswered dials has before another starts. */
-export function dialPatienceMs(unanswered: number, lastDialMs: number): number {
+export function dialWaitLimitMs(unanswered: number, lastDialMs: number): number {
   const wait = (silenceMs + 2 * lastDialMs) * 2 ** Math.max(unanswered - quickDials, 0);
   return Math.min(wait * (1 + Math.random() / 4), dialTimeoutMs);
 }
@@ -50,7 +50,7 @@ export function dialPatienceMs(unanswered: number, lastDialMs: number): number {
  * How many times the usual wait a pong gets, after a number of silent connections in a row. A large
  * message on a slow link holds the pong up on every connection, and must get through in the end.
  */
-export function pongPatience(silent: number): number {
+export function pongTimeoutFactor(silent: number): number {
   return 2 ** Math.min(Math.max(silent - 1, 0), 20);
 }
 

@@ -2,7 +2,7 @@ import { LanternError } from "./errors.js";
 import { backoffMs, dialTimeoutMs, sleep } from "./timing.js";
 
 // A new era sends every browser to the application's server at once.
-const patienceMs = 120_000;
+const timeoutMs = 120_000;
 
 /** Asks for a token once. Whatever else the function throws becomes the `cause` of a `LanternError`. */
 export async function firstToken(ask: () => Promise<string>): Promise<string> {
@@ -20,7 +20,7 @@ export async function firstToken(ask: () => Promise<string>): Promise<string> {
  * may still win. A `LanternError` other than `unavailable` is the application's final word.
  */
 export function persistentToken(ask: () => Promise<string>, wanted: () => boolean): Promise<string> {
-  const deadline = performance.now() + patienceMs;
+  const deadline = performance.now() + timeoutMs;
   let settled = false;
   return new Promise<string>((resolve, reject) => {
     let failure: unknown = "the token function did not return";

@@ -3,7 +3,7 @@ import { probeLimitMs } from "./fallback.js";
 /** So many packets in a row are not lost by chance. */
 const manyPackets = 10;
 /** A silence counts once it has lasted this long, which leaves the time to replace a worker that has lost all of its clients. */
-const patienceMs = 1000;
+const timeoutMs = 1000;
 
 /**
  * Uplink judges whether the way up is lost. A page sees no feedback, so the worker warns it when nothing
@@ -26,7 +26,7 @@ export class Uplink {
       [this.#first, this.#askedAt] = [{ at: now, sent }, Number.NEGATIVE_INFINITY];
       return undefined;
     }
-    if (unheardMs < patienceMs || sent - first.sent < manyPackets) return undefined;
+    if (unheardMs < timeoutMs || sent - first.sent < manyPackets) return undefined;
     if (probed) return now - this.#askedAt < probeLimitMs ? "lost" : undefined;
     this.#askedAt = now;
     return "ask for a probe";

@@ -1,4 +1,4 @@
-// "Why was this call bad?": what the app is told of a stay.
+// "Why was this call bad?": what the app is told of a session.
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { json } from "node:stream/consumers";

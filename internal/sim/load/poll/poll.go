@@ -16,8 +16,8 @@ const (
 	readBuffer = 2 << 20
 )
 
-// MostPatience is the longest that a socket is left unread. Waiting longer would save little more.
-const MostPatience = 32 * time.Millisecond
+// MaxReadDelay is the longest that a socket is left unread. Waiting longer would save little more.
+const MaxReadDelay = 32 * time.Millisecond
 
 // ErrWouldBlock says that a Stream has nothing to read. It is temporary, so TLS carries on after it.
 const ErrWouldBlock = syscall.EAGAIN

@@ -23,7 +23,7 @@ const (
 	mostSegments     = 32
 	filesAhead       = 1 << 14
 	// Patient sockets are read every 4, 8, 16 or 32 ms.
-	leastPeriod, mostPeriod = 4, int(MostPatience / time.Millisecond)
+	leastPeriod, mostPeriod = 4, int(MaxReadDelay / time.Millisecond)
 )
 
 // Poller is a set of sockets. Poll and Socket.Close belong to one goroutine;
@@ -34,9 +34,9 @@ type Poller struct {
 
 	mu      sync.Mutex
 	sockets map[int32]*Socket
-	// patient has the epoll sets of the sockets that may wait, or 0 for a set that is not in use. The set at
+	// delayed has the epoll sets of the sockets that may wait, or 0 for a set that is not in use. The set at
 	// period+phase is read in each millisecond that leaves that phase as its remainder, which spreads the work.
-	patient [2 * mostPeriod]atomic.Int32
+	delayed [2 * mostPeriod]atomic.Int32
 	// Streams are numbered downward from -1, so an event for one that is closed fits no other.
 	streams    map[int32]*Stream
 	lastStream int32
@@ -103,17 +103,17 @@ func New(origin time.Time) (*Poller, error) {
 // Close releases the poller, but not its sockets.
 func (p *Poller) Close() {
 	_ = unix.Close(p.epoll)
-	for i := range p.patient {
-		if epoll := p.patient[i].Load(); epoll != 0 {
+	for i := range p.delayed {
+		if epoll := p.delayed[i].Load(); epoll != 0 {
 			_ = unix.Close(int(epoll))
 		}
 	}
 }
 
 // setFor returns the epoll set for a new socket.
-func (p *Poller) setFor(patience time.Duration) (int, error) {
+func (p *Poller) setFor(readDelay time.Duration) (int, error) {
 	period := mostPeriod
-	for time.Duration(period)*time.Millisecond > patience {
+	for time.Duration(period)*time.Millisecond > readDelay {
 		period /= 2
 		if period < leastPeriod {
 			return p.epoll, nil
@@ -121,7 +121,7 @@ func (p *Poller) setFor(patience time.Duration) (int, error) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	set := &p.patient[period+rand.N(period)]
+	set := &p.delayed[period+rand.N(period)]
 	if set.Load() == 0 {
 		epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 		if err != nil {
@@ -143,9 +143,9 @@ func (p *Poller) arm(i int) {
 }
 
 // Open makes a socket for an address. It takes no port until Bind. Its datagrams may be left unread
-// for as long as its patience, so that one system call and one visit to its owner's memory serve several.
-func (p *Poller) Open(address netip.Addr, patience time.Duration, handle Handler) (*Socket, error) {
-	epoll, err := p.setFor(patience)
+// for as long as its read delay, so that one system call and one visit to its owner's memory serve several.
+func (p *Poller) Open(address netip.Addr, readDelay time.Duration, handle Handler) (*Socket, error) {
+	epoll, err := p.setFor(readDelay)
 	if err != nil {
 		return nil, err
 	}
@@ -188,7 +188,7 @@ func (p *Poller) Poll() (more bool) {
 	if p.millisecond < now {
 		p.millisecond++
 		for period := leastPeriod; period <= mostPeriod; period *= 2 {
-			epoll := int(p.patient[period+p.millisecond%period].Load())
+			epoll := int(p.delayed[period+p.millisecond%period].Load())
 			for waiting := epoll != 0; waiting; {
 				waiting = p.poll(epoll)
 			}

@@ -46,7 +46,7 @@ func New(origin time.Time) (*Poller, error) {
 // Close releases the poller, but not its sockets.
 func (p *Poller) Close() {}
 
-// Open binds a socket to a free port of an address. It is read at once, whatever its patience.
+// Open binds a socket to a free port of an address. It is read at once, whatever its read delay.
 func (p *Poller) Open(address netip.Addr, _ time.Duration, handle Handler) (*Socket, error) {
 	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, 0)))
 	if err != nil {

@@ -2,9 +2,9 @@
  * A model of disks from both sides of a restore, for Spin. TestModel runs it.
  *
  * All three disks may be restored from one first copy at any time. Node BAD may also come back empty, or on any disk that
- * it ever had. No clock is trusted, so a history may get any name that is new, and above those on the disks.
+ * it ever had. No clock is trusted, so a lineage may get any name that is new, and above those on the disks.
  * There is one era. restores_test.go simulates several.
- * rejoin.pml covers the entries of the log. Here a log is only its histories, and whether it has the one write.
+ * rejoin.pml covers the entries of the log. Here a log is only its lineages, and whether it has the one write.
  *
  * The claim: a comparison goes on only from a log that has the write, if that was acknowledged since the last restore.
  * Each FLAW_ takes one rule out, and must break the claim.
@@ -12,8 +12,8 @@
 #define N 3
 #define BAD 0
 
-/* past has a bit for each history in the stamp, and latest is the last of them. history is that of the last entry. */
-typedef Disk { byte past, latest, history; bool written }
+/* past has a bit for each lineage in the stamp, and latest is the last of them. lineage is that of the last entry. */
+typedef Disk { byte past, latest, lineage; bool written }
 Disk disk[N], backup, old, blank;
 
 /* The running cluster's log, and the nodes that have all of it. */
@@ -24,11 +24,11 @@ hidden byte i, best, witnesses, rivals, held, highest;
 byte used;
 
 #define has(set, member) (((set) >> (member)) & 1)
-#define rank(d) (2 * d.history + d.written)
-inline copy(to, from) { to.past = from.past; to.latest = from.latest; to.history = from.history; to.written = from.written }
+#define rank(d) (2 * d.lineage + d.written)
+inline copy(to, from) { to.past = from.past; to.latest = from.latest; to.lineage = from.lineage; to.written = from.written }
 inline halt() { copy(log, blank); matched = 0 }
 
-/* compare.go, and checkBranch in history.go. */
+/* compare.go, and checkBranch in lineage.go. */
 #ifdef FLAW_THE_HIGHEST_TERM_GOES_ON
 #define proven true
 #else
@@ -39,12 +39,12 @@ inline compare(name) {
 	for (i : 0 .. N - 1) {
 		best = (rank(disk[i]) > rank(disk[best]) -> i : best);
 		highest = (disk[i].latest > highest -> disk[i].latest : highest);
-		held = held + (disk[i].history != 0)
+		held = held + (disk[i].lineage != 0)
 	}
 	for (i : 0 .. N - 1) {
 		if
-		:: has(disk[i].past, disk[best].history) -> witnesses++
-		:: else -> rivals = rivals + (disk[i].history != 0 && !has(disk[best].past, disk[i].history))
+		:: has(disk[i].past, disk[best].lineage) -> witnesses++
+		:: else -> rivals = rivals + (disk[i].lineage != 0 && !has(disk[best].past, disk[i].lineage))
 		fi
 	}
 	if
@@ -61,15 +61,15 @@ proctype node(byte n) {
 end:	do
 	:: d_step { log.latest != 0 ->
 		copy(disk[n], log); matched = matched | 1 << n;
-		acknowledged = acknowledged || log.written && log.history == log.latest && (matched == 3 || matched >= 5) }
+		acknowledged = acknowledged || log.written && log.lineage == log.latest && (matched == 3 || matched >= 5) }
 	od
 }
 
 proctype store() {
 end:	do
 	/* A leader's first entry, and then the write. */
-	:: d_step { log.history != log.latest && seated(0) + seated(1) + seated(2) >= 2 -> log.history = log.latest; matched = 0 }
-	:: d_step { log.latest != 0 && log.history == log.latest && !proposed -> proposed = true; log.written = true; matched = 0 }
+	:: d_step { log.lineage != log.latest && seated(0) + seated(1) + seated(2) >= 2 -> log.lineage = log.latest; matched = 0 }
+	:: d_step { log.latest != 0 && log.lineage == log.latest && !proposed -> proposed = true; log.written = true; matched = 0 }
 	:: d_step { compare(2) } :: d_step { compare(3) } :: d_step { compare(4) }
 	:: d_step { halt(); for (i : 0 .. N - 1) { copy(disk[i], backup) }; acknowledged = false }
 	:: d_step { copy(old, disk[BAD]) }
@@ -81,7 +81,7 @@ end:	do
 init {
 	byte n;
 	atomic {
-		log.past = 2; log.latest = 1; log.history = 1; used = 2; copy(backup, log);
+		log.past = 2; log.latest = 1; log.lineage = 1; used = 2; copy(backup, log);
 		for (n : 0 .. N - 1) { copy(disk[n], log); run node(n) }
 		run store()
 	}

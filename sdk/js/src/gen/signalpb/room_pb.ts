@@ -45,7 +45,7 @@ export type Roster = Message<"lantern.signal.Roster"> & {
 
   /**
    * Tells this meeting from every other of the same name: the epoch in which it
-   * began. Ids mean something only within one life. 0 if an older worker began it.
+   * began. Ids mean something only within one meeting. 0 if an older worker began it.
    *
    * @generated from field: uint64 life = 5;
    */
@@ -1062,7 +1062,7 @@ export type Transport = Message<"lantern.signal.Transport"> & {
 
   /**
    * The client can be told nothing after its first Route. Its SSRCs never change,
-   * and where it would need a new transport, its stay ends.
+   * and where it would need a new transport, its session ends.
    *
    * @generated from field: bool unsignalled = 30;
    */
@@ -1099,21 +1099,21 @@ export type Transport = Message<"lantern.signal.Transport"> & {
 
   /**
    * The client's DTLS ends in the gateway that joins for it, and so outlasts workers. The owner passes DTLS
-   * both ways, takes the SRTP keys from that gateway, and ends the stay without it. It needs room version 5.
+   * both ways, takes the SRTP keys from that gateway, and ends the session without it. It needs room version 5.
    *
    * @generated from field: bool gateway_dtls = 170;
    */
   gatewayDtls: boolean;
 
   /**
-   * With gateway_dtls: this hidden stay is another participant's second connection. It receives only while she may, and ends with hers.
+   * With gateway_dtls: this hidden session is another participant's second connection. It receives only while she may, and ends with hers.
    *
    * @generated from field: uint32 receives_for = 171;
    */
   receivesFor: number;
 
   /**
-   * With gateway_dtls: the stay is a bot's, and this is the holder of its job. It needs room version 6.
+   * With gateway_dtls: the session is a bot's, and this is the holder of its job. It needs room version 6.
    *
    * @generated from field: fixed64 job = 172;
    */
@@ -1674,7 +1674,7 @@ export const GrowSlotsSchema: GenMessage<GrowSlots> = /*@__PURE__*/
 
 /**
  * AddedSlots lists all the slots that a participant has beyond those of its transport, in
- * the order of their numbers. They last for the stay, through any reconnect.
+ * the order of their numbers. They last for the session, through any reconnect.
  *
  * @generated from message lantern.signal.AddedSlots
  */
@@ -2048,7 +2048,7 @@ export type Error = Message<"lantern.signal.Error"> & {
   retryAfterMs: number;
 
   /**
-   * With CODE_GONE: the store has no record of the stay, and may have lost it with its disks.
+   * With CODE_GONE: the store has no record of the session, and may have lost it with its disks.
    *
    * @generated from field: bool lost = 12;
    */

@@ -85,7 +85,7 @@ export type ClientMessage = Message<"lantern.signal.ClientMessage"> & {
   } | {
     /**
      * A Join that went unanswered, and that the client has given up. It lets nobody in, and
-     * only finds the stay that an earlier copy may have begun. A Goodbye follows it.
+     * only finds the session that an earlier copy may have begun. A Goodbye follows it.
      *
      * @generated from field: lantern.signal.Join withdrawal = 10;
      */
@@ -550,7 +550,7 @@ export type Attached = Message<"lantern.signal.Attached"> & {
   grants?: Grants | undefined;
 
   /**
-   * The meeting, as in a roster, or 0 if that is not known. A stay in another one is over.
+   * The meeting, as in a roster, or 0 if that is not known. A session in another one is over.
    *
    * @generated from field: uint64 life = 10;
    */
@@ -810,7 +810,7 @@ export const ConfirmSchema: GenMessage<Confirm> = /*@__PURE__*/
   messageDesc(file_signalpb_signal, 8);
 
 /**
- * Recalled is what a room has of a stay at its roster's position.
+ * Recalled is what a room has of a session at its roster's position.
  *
  * @generated from message lantern.signal.Recalled
  */

@@ -17,7 +17,7 @@ export const file_signalpb_summary: GenFile = /*@__PURE__*/
   fileDesc("ChZzaWduYWxwYi9zdW1tYXJ5LnByb3RvEg5sYW50ZXJuLnNpZ25hbCKiBQoHU3VtbWFyeRITCgtwYXJ0aWNpcGFudBgBIAEoDRIQCghpZGVudGl0eRgCIAEoCRIqCgZqb2luZWQYAyABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEg8KB3NlY29uZHMYBCABKA0SGgoSdW5tZWFzdXJlZF9zZWNvbmRzGAUgASgNEhAKCHZhbmlzaGVkGAYgASgIEg0KBXBhdGhzGAcgAygJEg8KBmRldmljZRjYBCABKAkSDwoHcmVsYXllZBgIIAEoCBISCgpyZWNvbm5lY3RzGBQgASgNEicKBnVwbGluaxgJIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlRyYWZmaWMSKQoIZG93bmxpbmsYCiABKAsyFy5sYW50ZXJuLnNpZ25hbC5UcmFmZmljEhoKDXJvdW5kX3RyaXBfbXMYCyABKA1IAIgBARIiChVsb25nZXN0X3JvdW5kX3RyaXBfbXMYDCABKA1IAYgBARIUCgxmYWlyX3NlY29uZHMYDSABKA0SFAoMcG9vcl9zZWNvbmRzGA4gASgNEhQKDGF3YXlfc2Vjb25kcxgPIAEoDRIOCgZkcmFpbnMYECABKA0SDwoHY3Jhc2hlcxgRIAEoDRIjChZsb25nZXN0X2hhbmRvZmZfZ2FwX21zGBIgASgNSAKIAQESKAoHZnJlZXplcxgTIAEoCzIXLmxhbnRlcm4uc2lnbmFsLkZyZWV6ZXMSJAoFdXNhZ2UYFSABKAsyFS5sYW50ZXJuLnNpZ25hbC5Vc2FnZRINCgVicmllZhgWIAEoCEIQCg5fcm91bmRfdHJpcF9tc0IYChZfbG9uZ2VzdF9yb3VuZF90cmlwX21zQhkKF19sb25nZXN0X2hhbmRvZmZfZ2FwX21zInkKBVVzYWdlEhQKDHVwbGlua19ieXRlcxgBIAEoBBIWCg5kb3dubGlua19ieXRlcxgCIAEoBBIXCg9lc3RpbWF0ZWRfYnl0ZXMYAyABKAQSKQoFc2luY2UYBCABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wIigKB1RyYWZmaWMSDwoHcGFja2V0cxgBIAEoDRIMCgRsb3NzGAIgASgCImEKB0ZyZWV6ZXMSLQoIYnlfY2F1c2UYASADKAsyGy5sYW50ZXJuLnNpZ25hbC5GcmVlemVUb3RhbBInCgdsb25nZXN0GAIgAygLMhYubGFudGVybi5zaWduYWwuRnJlZXplIj0KC0ZyZWV6ZVRvdGFsEg0KBWNhdXNlGAEgASgJEg0KBWNvdW50GAIgASgNEhAKCHRvdGFsX21zGAMgASgNImUKBkZyZWV6ZRIpCgViZWdhbhgBIAEoCzIaLmdvb2dsZS5wcm90b2J1Zi5UaW1lc3RhbXASEQoJbGVuZ3RoX21zGAIgASgNEg0KBWNhdXNlGAMgASgJEg4KBnNlbmRlchgEIAEoCSJQCgxGcmVlemVSZXBvcnQSDgoGbnVtYmVyGAEgASgNEg0KBXRyYWNrGAIgASgNEhEKCWxlbmd0aF9tcxgDIAEoDRIOCgZhZ2VfbXMYBCABKA1CL1otZ2l0aHViLmNvbS9sYW50ZXJud29yay9sYW50ZXJuL3Byb3RvL3NpZ25hbHBiYgZwcm90bzM", [file_google_protobuf_timestamp]);
 
 /**
- * Summary covers one stay, under all the workers that served it. What is not known is unset.
+ * Summary covers one session, under all the workers that served it. What is not known is unset.
  *
  * @generated from message lantern.signal.Summary
  */
@@ -329,7 +329,7 @@ export const FreezeSchema: GenMessage<Freeze> = /*@__PURE__*/
  */
 export type FreezeReport = Message<"lantern.signal.FreezeReport"> & {
   /**
-   * Counts a stay's reports from 1. A client repeats its recent ones after each Attached, and each counts once.
+   * Counts a session's reports from 1. A client repeats its recent ones after each Attached, and each counts once.
    *
    * @generated from field: uint32 number = 1;
    */

@@ -15,8 +15,8 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// stay is what all parts of a call share. It belongs to the call's goroutine, and others use only its context and input.
-type stay struct {
+// participantSession is what all parts of a call share. It belongs to the call's goroutine, and others use only its context and input.
+type participantSession struct {
 	ctx     context.Context
 	mail    *actor.Mailbox[func()]
 	server  *Server
@@ -50,24 +50,24 @@ type alarm struct {
 }
 
 // input gives f to the call's next step, unless the call is over. Any goroutine may call it.
-func (s *stay) input(f func()) {
+func (s *participantSession) input(f func()) {
 	if s.ctx.Err() == nil {
 		s.mail.Post(f)
 	}
 }
 
 // after has a later step run f. Alarms of one time ring in the order in which they were set.
-func (s *stay) after(wait time.Duration, f func()) {
+func (s *participantSession) after(wait time.Duration, f func()) {
 	at := s.now.Add(max(wait, 0))
 	i := sort.Search(len(s.alarms), func(i int) bool { return s.alarms[i].at.After(at) })
 	s.alarms = slices.Insert(s.alarms, i, alarm{at, f})
 }
 
 // post has the next step run f. By then the call has taken all that the room has sent so far.
-func (s *stay) post(f func()) { s.after(0, f) }
+func (s *participantSession) post(f func()) { s.after(0, f) }
 
 // ring runs the alarms that are due, but none that those set.
-func (s *stay) ring() {
+func (s *participantSession) ring() {
 	count := sort.Search(len(s.alarms), func(i int) bool { return s.alarms[i].at.After(s.now) })
 	for i := range count {
 		s.alarms[i].f()
@@ -75,22 +75,22 @@ func (s *stay) ring() {
 	s.alarms = slices.Delete(s.alarms, 0, count)
 }
 
-func (s *stay) since(t time.Time) time.Duration { return s.now.Sub(t) }
+func (s *participantSession) since(t time.Time) time.Duration { return s.now.Sub(t) }
 
 // version returns the one that the cluster is known to have.
-func (s *stay) version() uint32 { return s.server.Version(s.meeting.Name) }
+func (s *participantSession) version() uint32 { return s.server.Version(s.meeting.Name) }
 
-func (s *stay) send(m *livekitpb.ToClient) { s.socket.send(m) }
+func (s *participantSession) send(m *livekitpb.ToClient) { s.socket.send(m) }
 
 // end takes the first of a call's reasons to end.
-func (s *stay) end(e *ending) { s.ending = cmp.Or(s.ending, e) }
+func (s *participantSession) end(e *ending) { s.ending = cmp.Or(s.ending, e) }
 
 // ending is how a call ends: what its client is told, and what the log says.
 type ending struct {
 	reason livekitpb.DisconnectReason
 	next   livekitpb.Leave_Next
 	why    string
-	// moved says that the stay goes on at another gateway, where the client is to resume.
+	// moved says that the session goes on at another gateway, where the client is to resume.
 	moved bool
 }
 
@@ -109,7 +109,7 @@ func (e *ending) message() *livekitpb.ToClient {
 	return &livekitpb.ToClient{Kind: &livekitpb.ToClient_Leave{Leave: leave}}
 }
 
-func (s *stay) tellOutcome(outcome *livekitpb.Outcome) {
+func (s *participantSession) tellOutcome(outcome *livekitpb.Outcome) {
 	s.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Outcome{Outcome: outcome}})
 }
 
@@ -119,7 +119,7 @@ const maxQueued = 2000
 // queue asks for changes one after another. LiveKit's clients take most of their requests for granted, and never
 // repeat one. So a change that is refused for a while, as in a store outage, is asked for again, and none overtakes it.
 type queue struct {
-	*stay
+	*participantSession
 	asker   *delegate.Delegate
 	waiting []queued
 }
@@ -130,7 +130,9 @@ type queued struct {
 	answer delegate.Answer
 }
 
-func (s *stay) newQueue(asker *delegate.Delegate) *queue { return &queue{stay: s, asker: asker} }
+func (s *participantSession) newQueue(asker *delegate.Delegate) *queue {
+	return &queue{participantSession: s, asker: asker}
+}
 
 func (q *queue) add(change func() *signalpb.Change, answer delegate.Answer) {
 	q.waiting = append(q.waiting, queued{change, answer})

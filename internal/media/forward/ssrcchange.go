@@ -7,19 +7,19 @@ import (
 	"github.com/lanternwork/lantern/internal/media/index"
 )
 
-// keyframePatience is how long a rotation waits for a keyframe to have in hand.
-const keyframePatience = 2 * time.Second
+// keyframeTimeout is how long an SSRC change waits for a keyframe to have in hand.
+const keyframeTimeout = 2 * time.Second
 
-// reportPatience is how long a receiver that may be out of reach has to show that it is not. By then one that never reports has been presumed to have all.
-const reportPatience = consentTimeout + 2*reportInterval
+// reportTimeout is how long a receiver that may be out of reach has to show that it is not. By then one that never reports has been presumed to have all.
+const reportTimeout = consentTimeout + 2*reportInterval
 
-// Outdated slots rotate at some time in renewSpread, after renewDelay, so that a store which has just returned does not hear of all at once.
+// Outdated slots change SSRC at some time in renewSpread, after renewDelay, so that a store which has just returned does not hear of all at once.
 const renewDelay, renewSpread = 2 * time.Second, 15 * time.Second
 
-// rotating is a slot's way to a fresh SSRC. The worker reserves one, tells the
+// changingSSRC is a slot's way to a fresh SSRC. The worker reserves one, tells the
 // client, and uses it once the client confirms. So a client knows every SSRC
 // that was ever used, and can tell a successor of those that the log missed.
-type rotating struct {
+type changingSSRC struct {
 	lowSince, strandedSince time.Duration
 	// reported is the highest sequence number in the viewer's last report.
 	reported uint16
@@ -30,19 +30,19 @@ type rotating struct {
 	doubted bool
 }
 
-// rotator watches a member's slots for running out of indexes.
-type rotator struct {
+// ssrcChanger watches a member's slots for running out of indexes.
+type ssrcChanger struct {
 	member *Member
 	due    time.Duration
-	// renewAt is when the outdated slots are to rotate, or 0 if there are none.
+	// renewAt is when the outdated slots are to change SSRC, or 0 if there are none.
 	renewAt time.Duration
 }
 
 // Vouched takes the member's count of claims, once this owner has committed its room's entry into a new history of the store.
 func (m *Member) Vouched(claims uint32) { m.out.sender.Vouched(claims) }
 
-// renewing reports whether to rotate now the slots that a crash would. A browser could follow that only by signalling, which a takeover must not need.
-func (r *rotator) renewing(now time.Duration) bool {
+// renewing reports whether to change now the SSRCs of the slots that a crash would. A browser could follow that only by signalling, which a takeover must not need.
+func (r *ssrcChanger) renewing(now time.Duration) bool {
 	m := r.member
 	for s := range m.slots.media() {
 		if s.indexes.Outdated() && !m.transport.Unsignalled {
@@ -65,13 +65,13 @@ func (m *Member) SSRCs() (ssrcs []uint32, confirm bool) {
 	return ssrcs, confirm
 }
 
-// RolledSSRCs returns every slot's present SSRC, or nil if the client expects all of them.
-func (m *Member) RolledSSRCs() (ssrcs []uint32) {
-	rolled := false
+// ChangedSSRCs returns every slot's present SSRC, or nil if the client expects all of them.
+func (m *Member) ChangedSSRCs() (ssrcs []uint32) {
+	ssrcsChanged := false
 	for s := range m.slots.media() {
-		rolled = rolled || s.unexpected
+		ssrcsChanged = ssrcsChanged || s.unexpected
 	}
-	if !rolled {
+	if !ssrcsChanged {
 		return nil
 	}
 	for s := range m.slots.media() {
@@ -82,10 +82,10 @@ func (m *Member) RolledSSRCs() (ssrcs []uint32) {
 
 func (s *slot) unconfirmed() bool { return s.unexpected || s.indexes.Newest() != s.indexes.SSRC() }
 
-// RotatePast takes the SSRCs that a resuming client names. A slot that the client
-// knows under a newer one was rotated by an earlier owner, which may have used
-// any index of it, so it must rotate again.
-func (m *Member) RotatePast(ssrcs []uint32) {
+// ChangeSSRCsPast takes the SSRCs that a resuming client names. A slot that the client
+// knows under a newer one was given that by an earlier owner, which may have used
+// any index of it, so it must change SSRC again.
+func (m *Member) ChangeSSRCsPast(ssrcs []uint32) {
 	for s, ssrc := range m.slots.named(ssrcs) {
 		if ssrc > s.indexes.Newest() {
 			s.unexpected = s.indexes.Reserve() != s.indexes.SSRC()
@@ -103,11 +103,11 @@ func (m *Member) Confirm(ssrcs []uint32) {
 		if ssrc != s.indexes.SSRC() {
 			s.stop()
 			s.movedLate = s.doubted
-			s.indexes.Rotate()
+			s.indexes.ChangeSSRC()
 			s.packets, s.octets, s.pictures.unlogged = 0, 0, true
-			m.room.counts.Rotations++
+			m.room.counts.SSRCChanges++
 		}
-		s.rotating = rotating{}
+		s.changingSSRC = changingSSRC{}
 		if s.track != nil {
 			s.track.touch()
 		}
@@ -122,8 +122,8 @@ func (s *slot) openStream(now time.Duration) {
 	}
 }
 
-// service starts a rotation for each slot that is running out of indexes or picture ids.
-func (r *rotator) service(now time.Duration) {
+// service starts an SSRC change for each slot that is running out of indexes or picture ids.
+func (r *ssrcChanger) service(now time.Duration) {
 	m := r.member
 	if now < r.due {
 		return
@@ -131,7 +131,7 @@ func (r *rotator) service(now time.Duration) {
 	r.due = now + reportInterval/2
 	// Nothing is tied to the SSRC of the worker's own RTCP, so nobody is told.
 	if control := m.out.sender.Slot(index.ControlSlot); control.Low() {
-		control.Rotate()
+		control.ChangeSSRC()
 	}
 	if m.quiet(now) {
 		return
@@ -144,7 +144,7 @@ func (r *rotator) service(now time.Duration) {
 			s.indexes.Presume()
 		}
 		switch renews := renewing && s.indexes.Outdated(); {
-		case s.indexes.Newest() != s.indexes.SSRC() || !s.mustRotate(now) && !renews:
+		case s.indexes.Newest() != s.indexes.SSRC() || !s.mustChangeSSRC(now) && !renews:
 			s.lowSince = 0
 		case s.ready(now):
 			news = s.indexes.Reserve() != s.indexes.SSRC() || news
@@ -154,13 +154,13 @@ func (r *rotator) service(now time.Duration) {
 		}
 	}
 	if news {
-		m.room.host.Rotating(m)
+		m.room.host.ChangingSSRCs(m)
 	}
 }
 
-// mustRotate reports that the slot is running out of indexes or picture ids. A rotation ends the stay of a client
-// that cannot be told of it. So such a client's slot stops at its ceiling until the log raises that, and rotates only if nothing else can help.
-func (s *slot) mustRotate(now time.Duration) bool {
+// mustChangeSSRC reports that the slot is running out of indexes or picture ids. An SSRC change ends the session of a client
+// that cannot be told of it. So such a client's slot stops at its ceiling until the log raises that, and changes SSRC only if nothing else can help.
+func (s *slot) mustChangeSSRC(now time.Duration) bool {
 	if !s.member.transport.Unsignalled {
 		return s.indexes.Low() || s.outrunsLog(now)
 	}
@@ -170,7 +170,7 @@ func (s *slot) mustRotate(now time.Duration) bool {
 		s.strandedSince = now
 	}
 	spent := s.indexes.Frozen() && s.indexes.Low()
-	stranded := s.strandedSince != 0 && now-s.strandedSince > reportPatience
+	stranded := s.strandedSince != 0 && now-s.strandedSince > reportTimeout
 	return spent || stranded
 }
 
@@ -180,7 +180,7 @@ func (s *slot) ready(now time.Duration) bool {
 		s.lowSince = now
 	}
 	g := s.playing()
-	if g == nil || !s.watching() || g.layer.keyframe(true, now) != nil || now-s.lowSince > keyframePatience {
+	if g == nil || !s.watching() || g.layer.keyframe(true, now) != nil || now-s.lowSince > keyframeTimeout {
 		return true
 	}
 	g.layer.wantKeyframe(false, now)

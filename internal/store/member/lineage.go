@@ -12,12 +12,12 @@ import (
 )
 
 // A cluster loses nothing that it has committed, so a log can go back only at a comparison.
-// Each therefore begins a history, which is named by its first term. After a restore, two histories
+// Each therefore begins a lineage, which is named by its first term. After a restore, two lineages
 // begin from the same log, and disks from either branch may meet. testdata/branches.pml is a model of that.
 
-// nameHistory returns a first term that is no lower than least. It is partly random, so that two branches
+// nameLineage returns a first term that is no lower than least. It is partly random, so that two branches
 // share no term, and a position still names one entry. It follows the clock, so that the later branch outranks the other.
-func nameHistory(least uint64, now time.Time, random uint32) uint64 {
+func nameLineage(least uint64, now time.Time, random uint32) uint64 {
 	if clock := uint64(epochs.Elapsed(now)); clock > least { //mutant:history-follows-clock
 		return clock + uint64(random)%uint64(time.Millisecond)
 	}
@@ -26,14 +26,14 @@ func nameHistory(least uint64, now time.Time, random uint32) uint64 {
 
 // begin returns the origin of a verdict's cluster, which goes on from a log with a past and an end.
 func (v verdict) begin(past comparisons, end logfile.Position, now time.Time, random uint32) origin {
-	term := nameHistory(v.term, now, random)
-	past = past.with(comparison{After: end, Term: term, NewEra: v.lineage.Era != v.source.Disk.Era, Founding: v.founding})
-	return origin{lineage: v.lineage, Cluster: newID(), Term: term, Past: past}
+	term := nameLineage(v.term, now, random)
+	past = past.with(comparison{After: end, Term: term, NewEra: v.storeEra.Era != v.source.Disk.Era, Founding: v.founding})
+	return origin{storeEra: v.storeEra, Cluster: newID(), Term: term, Past: past}
 }
 
-// history returns the one in which a log's last entry was written, or 0 if the node does not say.
-func (e evidence) history() uint64 {
-	for _, name := range slices.Backward(e.Histories) {
+// lineage returns the one in which a log's last entry was written, or 0 if the node does not say.
+func (e evidence) lineage() uint64 {
+	for _, name := range slices.Backward(e.Lineages) {
 		if name <= e.Term {
 			return name
 		}
@@ -41,28 +41,28 @@ func (e evidence) history() uint64 {
 	return 0
 }
 
-// hasBeenIn takes the history of a log that is no older than this one. A node of the previous release tells only its last term.
-func (e evidence) hasBeenIn(history uint64) bool {
-	return slices.Contains(e.Histories, history) || len(e.Histories) == 0 && e.Term >= history
+// hasBeenIn takes the lineage of a log that is no older than this one. A node of the previous release tells only its last term.
+func (e evidence) hasBeenIn(lineage uint64) bool {
+	return slices.Contains(e.Lineages, lineage) || len(e.Lineages) == 0 && e.Term >= lineage
 }
 
 // checkBranch says why the best log may be from a branch that a restore abandoned, or is nil. Clocks can be wrong, so
-// its rank does not settle that. Either most disks have been in its history, or it has been in that of every other log.
+// its rank does not settle that. Either most disks have been in its lineage, or it has been in that of every other log.
 func checkBranch(present []status, best status) error {
-	if len(best.Disk.Histories) == 0 {
+	if len(best.Disk.Lineages) == 0 {
 		return nil // The previous release gives no proof.
 	}
-	history, witnesses := best.Disk.history(), 0
+	lineage, witnesses := best.Disk.lineage(), 0
 	var rivals []string
 	for _, s := range present {
-		theirs := s.Disk.history()
+		theirs := s.Disk.lineage()
 		switch {
-		case s.Disk.Era == best.Disk.Era && s.Disk.hasBeenIn(history):
+		case s.Disk.Era == best.Disk.Era && s.Disk.hasBeenIn(lineage):
 			witnesses++
 		case s.Disk.Index == 0, best.Disk.hasBeenIn(theirs):
 		case s.Disk.Era < best.Disk.Era: //mutant:rival-era
 			rivals = append(rivals, s.Name)
-		case s.Disk.Era == best.Disk.Era && history != 0 && theirs != 0: //mutant:rival-branch
+		case s.Disk.Era == best.Disk.Era && lineage != 0 && theirs != 0: //mutant:rival-branch
 			rivals = append(rivals, s.Name)
 		}
 	}
@@ -73,13 +73,13 @@ func checkBranch(present []status, best status) error {
 		"stop the nodes whose disks are out of date, move their --data aside, and start them again", best.Name, strings.Join(rivals, ", "))
 }
 
-// comparison says that the history named Term goes on after a position.
+// comparison says that the lineage named Term goes on after a position.
 type comparison struct {
 	After logfile.Position
 	Term  uint64
 	// NewEra means that it began an era.
 	NewEra bool `json:",omitempty"`
-	// Earlier names the latest histories that the log had been in before that era. The previous release drops it.
+	// Earlier names the latest lineages that the log had been in before that era. The previous release drops it.
 	Earlier []uint64 `json:",omitempty"`
 	// Founding is kept here until the first batch has committed it.
 	Founding
@@ -94,7 +94,7 @@ const maxComparisons = 64
 func (all comparisons) with(last comparison) comparisons {
 	last.Founding = cmp.Or(last.Founding, all.last().Founding)
 	if last.NewEra {
-		earlier := all.histories()
+		earlier := all.lineages()
 		last.Earlier = earlier[max(0, len(earlier)-maxComparisons):]
 		return comparisons{last}
 	}
@@ -102,7 +102,7 @@ func (all comparisons) with(last comparison) comparisons {
 	return slices.Delete(all, 1, 1+max(0, len(all)-maxComparisons))
 }
 
-func (all comparisons) histories() (names []uint64) {
+func (all comparisons) lineages() (names []uint64) {
 	for _, c := range all {
 		names = append(append(names, c.Earlier...), c.Term)
 	}
@@ -132,8 +132,8 @@ func (all comparisons) sum() string {
 	return checksum(fmt.Append(nil, summed))
 }
 
-// History names the store, and the history of it that the node is in.
-func (m *Member) History() (store, history uint64) {
+// Lineage names the store, and the lineage of it that the node is in.
+func (m *Member) Lineage() (store, lineage uint64) {
 	from := m.running().origin
 	return from.Store, from.Term
 }

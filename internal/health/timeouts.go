@@ -13,8 +13,8 @@ import (
 const (
 	// QuickAfter is the least silence for which a worker is failed.
 	QuickAfter = 70 * time.Millisecond
-	// MaxPatience is the most that is excused.
-	MaxPatience = 450 * time.Millisecond
+	// MaxTimeout is the most that is excused.
+	MaxTimeout = 450 * time.Millisecond
 
 	// A worker is given jitterFactor times the most by which its UDP heartbeats have lately been late.
 	jitterFactor = 3
@@ -25,13 +25,13 @@ const (
 	habitShare = 50
 )
 
-// ownPatience is what the worker asks for.
-func (o *Observation) ownPatience() time.Duration {
-	return min(milliseconds(o.Heartbeat.GetPatienceMs()), MaxPatience)
+// ownTimeout is what the worker asks for.
+func (o *Observation) ownTimeout() time.Duration {
+	return min(milliseconds(o.Heartbeat.GetTimeoutMs()), MaxTimeout)
 }
 
-// patience is the silence after which a suspect is overdue. Habit is the fleet's.
-func (x *watched) patience(now time.Time, habit time.Duration) time.Duration {
+// timeout is the silence after which a suspect is overdue. Habit is the fleet's.
+func (x *watched) timeout(now time.Time, habit time.Duration) time.Duration {
 	if now.Sub(x.Started) < newFor {
 		habit = FailAfter
 	}
@@ -41,16 +41,16 @@ func (x *watched) patience(now time.Time, habit time.Duration) time.Duration {
 		jitter = min(jitter, s.jitter)
 	}
 	// The first probe leaves when the silence is reported, and a few must have had time to be answered.
-	probed := min(SuspectAfter+4*urgentProbeEvery+x.roundTrip(), MaxPatience) //mutant:probe-distance
-	return max(QuickAfter, probed, min(max(habit, jitterFactor*jitter), FailAfter), x.ownPatience())
+	probed := min(SuspectAfter+4*urgentProbeEvery+x.roundTrip(), MaxTimeout) //mutant:probe-distance
+	return max(QuickAfter, probed, min(max(habit, jitterFactor*jitter), FailAfter), x.ownTimeout())
 }
 
-// habit is the patience that the fleet's machines commonly ask for.
+// habit is the timeout that the fleet's machines commonly ask for.
 func (w *Observer) habit() time.Duration {
 	hosts := map[string]time.Duration{}
 	for _, x := range w.watched {
 		if !x.Closed {
-			hosts[x.Host()] = max(hosts[x.Host()], x.ownPatience())
+			hosts[x.Host()] = max(hosts[x.Host()], x.ownTimeout())
 		}
 	}
 	rank := max(len(hosts)/habitShare, 2)

@@ -18,7 +18,7 @@ func (s *deskSession) mayTalk() bool {
 	return room.MayPublish(s.attached.GetGrants(), signalpb.Source_SOURCE_MICROPHONE)
 }
 
-func (s *deskSession) stay() *signalpb.PreviousStay {
+func (s *deskSession) session() *signalpb.PreviousStay {
 	return &signalpb.PreviousStay{Life: s.attached.Life, Participant: s.attached.Participant}
 }
 
@@ -38,7 +38,7 @@ func TestABreakoutsDecisionsHoldThoughTheAppsClockIsAhead(t *testing.T) {
 	})
 }
 
-func TestARoomsOwnDenialsHoldOnTopOfAPass(t *testing.T) {
+func TestARoomsOwnDenialsHoldOnTopOfATransferToken(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		b := a.next("b")
 		a.join(a.follower("ada"))
@@ -82,11 +82,11 @@ func TestNoRoomsClockOrdersItsDecisionsAgainstAnothers(t *testing.T) {
 				b.moveAll(a.room)
 
 				// The breakout's dates are those of a shard whose clock is wrong.
-				pass := ada.moved
-				pass.MovedUs += ahead.Microseconds()
-				pass.Decided.Override.TimeUs += ahead.Microseconds()
-				pass.Decided.Rulings["role"].CutoffUs += ahead.Microseconds()
-				back := a.join(a.byPass(pass, b))
+				transferToken := ada.moved
+				transferToken.MovedUs += ahead.Microseconds()
+				transferToken.Decided.Override.TimeUs += ahead.Microseconds()
+				transferToken.Decided.AttributeOverrides["role"].CutoffUs += ahead.Microseconds()
+				back := a.join(a.byTransferToken(transferToken, b))
 				expect(t, "her attributes, and whether she moderates", fmt.Sprint(back.shown().GetAttributes(), back.attached.Grants.Moderate), "map[hand:up role:pupil] false")
 				back = back.rejoinShowing(ada, token.Grants)
 				expect(t, "those after a rejoin", fmt.Sprint(back.shown().GetAttributes(), back.attached.Grants.Moderate), "map[hand:up role:pupil] false")
@@ -111,24 +111,24 @@ func TestAReloadInABreakoutShedsNoAttributeThatTheClassSet(t *testing.T) {
 	})
 }
 
-func TestAPassLastsAsLongAsItsRoomsLogsSay(t *testing.T) {
+func TestATransferTokenLastsAsLongAsItsRoomsLogsSay(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		b := a.next("b")
 		people := map[string]*deskSession{}
 		for _, identity := range []string{"early", "late", "rejoining"} {
 			people[identity] = a.join(a.follower(identity))
 		}
-		b.join(b.pass("host"))
+		b.join(b.admission("host"))
 		a.admin(`policy{empty_timeout:3600}`)
 		a.moveAll("b")
-		again := b.byPass(people["rejoining"].moved, a)
-		again.Previous = b.join(b.byPass(people["rejoining"].moved, a)).stay()
+		again := b.byTransferToken(people["rejoining"].moved, a)
+		again.Previous = b.join(b.byTransferToken(people["rejoining"].moved, a)).session()
 
-		a.w.Run(joining.MoveLife - time.Minute)
-		expect(t, "turning back in time", a.join(a.byPass(people["early"].moved, a)).closed, nil)
+		a.w.Run(joining.MoveLifetime - time.Minute)
+		expect(t, "turning back in time", a.join(a.byTransferToken(people["early"].moved, a)).closed, nil)
 		a.w.Run(2 * time.Minute)
-		expect(t, "a late arrival", b.join(b.byPass(people["late"].moved, a)).closed.GetCode(), forbidden)
-		expect(t, "her return", a.join(a.byPass(people["late"].moved, a)).closed.GetCode(), signalpb.Error_CODE_UNAUTHENTICATED)
+		expect(t, "a late arrival", b.join(b.byTransferToken(people["late"].moved, a)).closed.GetCode(), forbidden)
+		expect(t, "her return", a.join(a.byTransferToken(people["late"].moved, a)).closed.GetCode(), signalpb.Error_CODE_UNAUTHENTICATED)
 		expect(t, "a rejoin with only the pass", b.join(again).closed.GetCode(), signalpb.Error_CODE_UNAUTHENTICATED)
 		again.HasToken = true
 		expect(t, "one with a token too", b.join(again).closed, nil)
@@ -148,13 +148,13 @@ func TestABreakoutsDeletionHoldsAfterManyOthers(t *testing.T) {
 	})
 }
 
-func TestAPassDoesNotReplaceAStayFromAfterItsMove(t *testing.T) {
+func TestATransferTokenDoesNotReplaceASessionFromAfterItsMove(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		b, laptop := a.next("b"), a.join(a.follower("ada"))
 		a.admin(`move{to:"b" everybody:true}`)
 		a.w.Run(time.Second)
 		phone := b.arrive(b.asking("ada"))
-		expect(t, "her laptop", b.join(b.byPass(laptop.moved, a)).closed.GetCode(), signalpb.Error_CODE_GONE)
+		expect(t, "her laptop", b.join(b.byTransferToken(laptop.moved, a)).closed.GetCode(), signalpb.Error_CODE_GONE)
 		expect(t, "her phone", phone.closed, nil)
 	})
 }
@@ -169,26 +169,26 @@ func TestAMoveMutesNothingThatHerClientKnowsWasStopped(t *testing.T) {
 		a.admin(fmt.Sprintf(`unpublish{track:%d}`, a.state().Tracks()[0].Id))
 		a.admin(`move{to:"b" everybody:true}`)
 		a.w.Run(time.Second)
-		pass := b.byPass(ada.moved, a)
-		pass.Transport = token.Transport
-		b.join(pass).ask(screen)
+		admission := b.byTransferToken(ada.moved, a)
+		admission.Transport = token.Transport
+		b.join(admission).ask(screen)
 		expect(t, "her new screen is muted", b.state().Tracks()[0].Muted, false)
 	})
 }
 
-func TestAJoinThatContinuesAMovedStayGetsItsPass(t *testing.T) {
+func TestAJoinThatContinuesAMovedSessionGetsItsTransferToken(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		ada, again := d.join(d.follower("ada")), d.follower("ada")
 		d.admin(`move{to:"b" everybody:true}`)
-		again.Previous = ada.stay()
+		again.Previous = ada.session()
 		expect(t, "where she is sent", d.join(again).moved.GetTo(), "b")
 	})
 }
 
 func TestAGatewaysOwnRequestDoesNotShowThatItsClientHadAnAnswer(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		again := d.pass("ada")
-		again.Previous, again.Transport.GatewayDtls = d.joinTethered("ada").stay(), true
+		again := d.admission("ada")
+		again.Previous, again.Transport.GatewayDtls = d.joinWithGatewayDTLS("ada").session(), true
 		expect(t, "the gateway's request", d.join(again).ask(`extend{vp8_payload_type:96}`), 0)
 		expect(t, "her next attempt", d.join(again).closed, nil)
 	})
@@ -212,8 +212,8 @@ func TestSomebodyWhoWasMovedCanTurnBackInAFullFleet(t *testing.T) {
 		ada := d.join(d.follower("ada"))
 		d.admin(`move{to:"b" everybody:true}`)
 		d.tellFull(false)
-		expect(t, "a newcomer", d.join(d.pass("bob")).closed.GetCode(), signalpb.Error_CODE_FULL)
-		expect(t, "her return", d.join(d.byPass(ada.moved, d)).closed, nil)
+		expect(t, "a newcomer", d.join(d.admission("bob")).closed.GetCode(), signalpb.Error_CODE_FULL)
+		expect(t, "her return", d.join(d.byTransferToken(ada.moved, d)).closed, nil)
 	})
 }
 
@@ -225,19 +225,19 @@ func TestAHiddenParticipantWhoWasMovedIsToldWhoSheIs(t *testing.T) {
 	})
 }
 
-func TestAPassDoesNotOpenTheNextMeeting(t *testing.T) {
+func TestATransferTokenDoesNotOpenTheNextMeeting(t *testing.T) {
 	for _, pause := range []time.Duration{time.Second, time.Minute} {
 		t.Run(pause.String(), func(t *testing.T) {
 			atDesk(t, func(a *desk) {
 				b, ada := a.next("b"), a.join(a.follower("ada"))
-				b.join(b.pass("host"))
+				b.join(b.admission("host"))
 				a.admin(`move{to:"b" everybody:true}`)
 				a.w.Run(time.Second)
 				b.admin(`end{}`)
 				a.w.Run(pause)
-				b.join(b.pass("host"))
+				b.join(b.admission("host"))
 				b.admin(`policy{locked:true}`)
-				expect(t, "her pass", b.join(b.byPass(ada.moved, a)).closed.GetCode(), forbidden)
+				expect(t, "her pass", b.join(b.byTransferToken(ada.moved, a)).closed.GetCode(), forbidden)
 			})
 		})
 	}
@@ -255,13 +255,13 @@ func TestATokenForAnotherRoomLiftsNoRemoval(t *testing.T) {
 	})
 }
 
-func TestAPassOutlastsALongOutage(t *testing.T) {
+func TestATransferTokenOutlastsALongOutage(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		ada := d.join(d.follower("ada"))
 		ada.hangUp()
 		d.admin(`move{to:"b" everybody:true}`)
-		d.w.Store.Depose(joining.PassMemory + time.Minute)
-		d.w.Run(joining.PassMemory + time.Minute + 5*time.Second)
+		d.w.Store.Depose(joining.TransferTokenMemory + time.Minute)
+		d.w.Run(joining.TransferTokenMemory + time.Minute + 5*time.Second)
 		d.admin(`metadata{value:"back"}`)
 		expect(t, "her pass", ada.resume().moved.GetTo(), "b")
 	})
@@ -269,14 +269,14 @@ func TestAPassOutlastsALongOutage(t *testing.T) {
 
 func TestAShownViewersSeatIsFreedInAQuietRoom(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("host"))
+		d.join(d.admission("host"))
 		d.admin(`policy{max_participants:2}`)
 		token := d.viewer("ada")
 		token.Transport.FollowsMoves = true
 		d.join(token).hangUp()
 		d.about("ada", `grants{hidden:false}`)
-		d.w.Run(joining.PassMemory + 10*time.Second)
-		expect(t, "a newcomer", d.join(d.pass("bob")).closed, nil)
+		d.w.Run(joining.TransferTokenMemory + 10*time.Second)
+		expect(t, "a newcomer", d.join(d.admission("bob")).closed, nil)
 	})
 }
 
@@ -318,11 +318,11 @@ func TestANewerTokenEndsWhatTheOtherRoomHadGiven(t *testing.T) {
 	})
 }
 
-// rejoinShowing continues a stay by the pass that began it, and a token that has just been signed for another room.
+// rejoinShowing continues a session by the transfer token that began it, and a token that has just been signed for another room.
 func (s *deskSession) rejoinShowing(before *deskSession, grants *signalpb.Grants) *deskSession {
 	s.d.w.Run(time.Second)
-	again := s.d.byPass(before.moved, before.d)
-	again.Previous, again.Limit = s.stay(), &logpb.Credentials{Grants: grants, IssuedUs: s.d.w.clock().UnixMicro()}
+	again := s.d.byTransferToken(before.moved, before.d)
+	again.Previous, again.Limit = s.session(), &logpb.Credentials{Grants: grants, IssuedUs: s.d.w.clock().UnixMicro()}
 	return s.d.join(again)
 }
 
@@ -330,7 +330,7 @@ func TestAPoorerTokenForAnotherRoomEndsAPromotion(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		b, first := a.next("b"), a.join(a.follower("ada"))
 		a.about("ada", `grants{moderate:true message:false}`)
-		ada := first.sendTo(b).rejoinShowing(first, a.pass("ada").Grants)
+		ada := first.sendTo(b).rejoinShowing(first, a.admission("ada").Grants)
 		expect(t, "she moderates with a token like her first", ada.attached.Grants.Moderate, true)
 		ada = ada.rejoinShowing(first, &signalpb.Grants{Subscribe: true})
 		expect(t, "she still moderates, or may write", ada.attached.Grants.Moderate || ada.attached.Grants.GetMessage(), false)
@@ -355,28 +355,28 @@ func TestAHiddenTokenForAnotherRoomHidesHer(t *testing.T) {
 	})
 }
 
-func TestAPassStillCountsAfterARejoinByToken(t *testing.T) {
+func TestATransferTokenStillCountsAfterARejoinByToken(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		b, first := a.next("b"), a.join(a.follower("ada"))
-		stay := first.sendTo(b).stay()
-		byToken, byPass := b.follower("ada"), b.byPass(first.moved, a)
-		byToken.Previous, byToken.Grants.Publish = stay, false
-		byPass.Previous = b.join(byToken).stay()
-		second := b.join(byPass)
+		session := first.sendTo(b).session()
+		byToken, byTransferToken := b.follower("ada"), b.byTransferToken(first.moved, a)
+		byToken.Previous, byToken.Grants.Publish = session, false
+		byTransferToken.Previous = b.join(byToken).session()
+		second := b.join(byTransferToken)
 		expect(t, "her second rejoin", second.closed, nil)
-		byPass.Previous = second.stay()
-		expect(t, "the pass gives back what the token took", second.mayTalk() || b.join(byPass).mayTalk(), false)
+		byTransferToken.Previous = second.session()
+		expect(t, "the pass gives back what the token took", second.mayTalk() || b.join(byTransferToken).mayTalk(), false)
 	})
 }
 
-func TestAnOldPassContinuesNoStayInALaterMeeting(t *testing.T) {
+func TestAnOldTransferTokenContinuesNoSessionInALaterMeeting(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		b, first := a.next("b"), a.join(a.follower("ada"))
 		first.sendTo(b)
 		b.admin(`end{}`)
-		byToken, again := b.follower("ada"), b.byPass(first.moved, a)
-		byToken.Previous = b.join(b.follower("ada")).stay()
-		again.Previous = b.join(byToken).stay()
+		byToken, again := b.follower("ada"), b.byTransferToken(first.moved, a)
+		byToken.Previous = b.join(b.follower("ada")).session()
+		again.Previous = b.join(byToken).session()
 		expect(t, "her rejoin", b.join(again).closed.GetCode(), codeGone)
 	})
 }
@@ -396,27 +396,27 @@ func TestANewerTokenEndsWhatARoomGaveThatHasNotSeenIt(t *testing.T) {
 	})
 }
 
-func TestLatePassesOpenTheFirstMeetingAfterTheirMove(t *testing.T) {
+func TestLateTransferTokensOpenTheFirstMeetingAfterTheirMove(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		b, ada, bob := a.next("b"), a.join(a.follower("ada")), a.join(a.follower("bob"))
 		b.command(&clusterpb.Command{Create: true, Change: changeOf(`policy{locked:true}`)})
 		b.endAndForget()
 		a.admin(`move{to:"b" everybody:true}`)
 		a.w.Run(time.Minute)
-		expect(t, "the first to come", b.join(b.byPass(ada.moved, a)).closed, nil)
-		expect(t, "the second", b.join(b.byPass(bob.moved, a)).closed, nil)
+		expect(t, "the first to come", b.join(b.byTransferToken(ada.moved, a)).closed, nil)
+		expect(t, "the second", b.join(b.byTransferToken(bob.moved, a)).closed, nil)
 	})
 }
 
-func TestALatePassDoesNotStartAnEndedBreakoutAgain(t *testing.T) {
+func TestALateTransferTokenDoesNotStartAnEndedBreakoutAgain(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		b, ada, bob := a.next("b"), a.join(a.follower("ada")), a.join(a.follower("bob"))
 		a.admin(`move{to:"b" everybody:true}`)
 		a.w.Run(time.Second)
-		b.join(b.byPass(bob.moved, a))
+		b.join(b.byTransferToken(bob.moved, a))
 		b.admin(`end{}`)
-		a.w.Run(joining.PassMemory)
-		expect(t, "her pass", b.join(b.byPass(ada.moved, a)).closed.GetCode(), forbidden)
+		a.w.Run(joining.TransferTokenMemory)
+		expect(t, "her pass", b.join(b.byTransferToken(ada.moved, a)).closed.GetCode(), forbidden)
 	})
 }
 
@@ -439,7 +439,7 @@ func TestSomebodyCanTurnBackIntoANewEra(t *testing.T) {
 		d.w.Run(time.Second)
 		d.newEra(false)
 		back := d.asking("ada")
-		back.Admission, back.Life = d.byPass(ada.moved, d), ada.moved.FromLife
+		back.Admission, back.MeetingId = d.byTransferToken(ada.moved, d), ada.moved.FromMeetingId
 		expect(t, "her return", d.arrive(back).closed, nil)
 	})
 }
@@ -453,18 +453,18 @@ func TestAMeetingThatEndsEmptyTurnsNobodyBackWhoIsOnHerWay(t *testing.T) {
 		expect(t, "the meeting runs at the move", b.meetingRuns(), true)
 		a.w.Run(35 * time.Second)
 		expect(t, "it runs when they come", b.meetingRuns(), false)
-		expect(t, "the first to come", b.join(b.byPass(ada.moved, a)).closed, nil)
-		expect(t, "the second", b.join(b.byPass(bob.moved, a)).closed, nil)
+		expect(t, "the first to come", b.join(b.byTransferToken(ada.moved, a)).closed, nil)
+		expect(t, "the second", b.join(b.byTransferToken(bob.moved, a)).closed, nil)
 	})
 }
 
-func TestAChangeOfGrantsReachesAPassThatIsStillKept(t *testing.T) {
+func TestAChangeOfGrantsReachesATransferTokenThatIsStillKept(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		b, ada := a.next("b"), a.join(a.follower("ada"))
 		ada.hangUp()
 		a.admin(`move{to:"b" everybody:true}`)
 		expect(t, "her mute", a.about("ada", `grants{microphone:false}`), 0)
-		expect(t, "she may talk in the breakout", b.join(b.byPass(ada.resume().moved, a)).mayTalk(), false)
+		expect(t, "she may talk in the breakout", b.join(b.byTransferToken(ada.resume().moved, a)).mayTalk(), false)
 	})
 }
 
@@ -479,7 +479,7 @@ func TestATokenThatEndsOneRoomsChangesLeavesTheOthersAlone(t *testing.T) {
 	})
 }
 
-func TestALatePassStartsNoBreakoutThatHasRunOutOrBeenDeleted(t *testing.T) {
+func TestALateTransferTokenStartsNoBreakoutThatHasRunOutOrBeenDeleted(t *testing.T) {
 	for _, deleted := range []bool{false, true} {
 		t.Run(fmt.Sprint("deleted ", deleted), func(t *testing.T) {
 			atDesk(t, func(a *desk) {
@@ -488,7 +488,7 @@ func TestALatePassStartsNoBreakoutThatHasRunOutOrBeenDeleted(t *testing.T) {
 				a.admin(`move{to:"b" everybody:true}`)
 				a.w.Run(time.Second)
 				if !deleted {
-					b.join(b.byPass(bob.moved, a)).ask(`leave{}`)
+					b.join(b.byTransferToken(bob.moved, a)).ask(`leave{}`)
 				}
 				b.timeOut()
 				if deleted {
@@ -496,7 +496,7 @@ func TestALatePassStartsNoBreakoutThatHasRunOutOrBeenDeleted(t *testing.T) {
 					b.locate(deletion)
 					expect(t, "the deletion", b.command(deletion).GetRejected(), nil)
 				}
-				expect(t, "her pass", b.join(b.byPass(ada.moved, a)).closed.GetCode(), forbidden)
+				expect(t, "her pass", b.join(b.byTransferToken(ada.moved, a)).closed.GetCode(), forbidden)
 			})
 		})
 	}
@@ -520,18 +520,18 @@ func (d *desk) reloadAsModerator() *deskSession {
 	return d.join(token)
 }
 
-func TestARejoinByAPassShedsNoMuteThatHerClientMayHaveMissed(t *testing.T) {
+func TestARejoinByATransferTokenShedsNoMuteThatHerClientMayHaveMissed(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		const microphone = `publish{source:SOURCE_MICROPHONE codec:CODEC_OPUS mid:"a" layers{}}`
 		b, first := a.next("b"), a.join(a.follower("ada"))
 		a.moveAll("b")
-		pass := b.byPass(first.moved, a)
-		pass.Transport.GatewayDtls, pass.Transport.OpusPayloadType = true, 111
-		ada := b.join(pass)
+		admission := b.byTransferToken(first.moved, a)
+		admission.Transport.GatewayDtls, admission.Transport.OpusPayloadType = true, 111
+		ada := b.join(admission)
 		ada.ask(microphone)
 		b.admin(fmt.Sprintf(`mute{track:%d muted:true}`, b.state().Tracks()[0].Id))
-		pass.Previous = ada.stay()
-		b.join(pass).ask(microphone)
+		admission.Previous = ada.session()
+		b.join(admission).ask(microphone)
 		a.w.Run(50 * ms)
 		expect(t, "her microphone is muted", b.state().Tracks()[0].Muted, true)
 	})

@@ -13,11 +13,11 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// joinTethered joins as a gateway does for a client whose DTLS ends there.
-func (d *desk) joinTethered(identity string) *deskSession {
-	pass := d.pass(identity)
-	pass.Transport.GatewayDtls = true
-	return d.join(pass)
+// joinWithGatewayDTLS joins as a gateway does for a client whose DTLS ends there.
+func (d *desk) joinWithGatewayDTLS(identity string) *deskSession {
+	admission := d.admission(identity)
+	admission.Transport.GatewayDtls = true
+	return d.join(admission)
 }
 
 // sendKeys returns by how many entries the log grows.
@@ -31,8 +31,8 @@ func (s *deskSession) sendKeys() uint64 {
 
 func TestAGatewaysKeysAreLoggedOnce(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ada := d.joinTethered("ada")
-		expect(t, "keys for a transport with its own handshake", d.join(d.pass("bob")).sendKeys(), 0)
+		ada := d.joinWithGatewayDTLS("ada")
+		expect(t, "keys for a transport with its own handshake", d.join(d.admission("bob")).sendKeys(), 0)
 		expect(t, "the first copy", ada.sendKeys(), 1)
 		expect(t, "a second copy", ada.sendKeys(), 0)
 		d.move((*Worker).Kill)
@@ -40,16 +40,16 @@ func TestAGatewaysKeysAreLoggedOnce(t *testing.T) {
 	})
 }
 
-func TestATetheredStayEndsSoonAfterItsGateway(t *testing.T) {
+func TestAGatewayDTLSSessionEndsSoonAfterItsGateway(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		ada, bob := d.joinTethered("ada"), d.join(d.pass("bob"))
+		ada, bob := d.joinWithGatewayDTLS("ada"), d.join(d.admission("bob"))
 		left := func() bool {
 			return slices.ContainsFunc(bob.events, func(e *signalpb.Event) bool { return e.GetLeft() != nil })
 		}
 		ada.sendKeys()
-		d.w.Run(2 * owner.TetherWindow)
+		d.w.Run(2 * owner.GatewayLossTimeout)
 		ada.hangUp()
-		d.w.Run(owner.TetherWindow - second)
+		d.w.Run(owner.GatewayLossTimeout - second)
 		expect(t, "she has left early", left(), false)
 		d.w.Run(4 * second)
 		expect(t, "she has left", left(), true)
@@ -59,9 +59,9 @@ func TestATetheredStayEndsSoonAfterItsGateway(t *testing.T) {
 func TestAnExtendedTransportKeepsItsKeysAndItsNumbers(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		const publish, invalid = `publish{source:SOURCE_CAMERA codec:CODEC_VP8 mid:"1" layers{}}`, signalpb.Error_CODE_INVALID
-		ada := d.joinTethered("ada")
+		ada := d.joinWithGatewayDTLS("ada")
 		ada.sendKeys()
-		expect(t, "another kind of transport", d.join(d.pass("bob")).ask(`extend{vp8_payload_type:96}`), invalid)
+		expect(t, "another kind of transport", d.join(d.admission("bob")).ask(`extend{vp8_payload_type:96}`), invalid)
 		expect(t, "a track with no payload type", ada.ask(publish), invalid)
 		expect(t, "a first number", ada.ask(`extend{vp8_payload_type:96}`), 0)
 		expect(t, "a number that stays taken", ada.ask(`extend{vp8_payload_type:97 opus_payload_type:96}`), invalid)
@@ -75,22 +75,22 @@ func TestAnExtendedTransportKeepsItsKeysAndItsNumbers(t *testing.T) {
 func TestATokenCanLeaveItsAttributesEditable(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		for _, editable := range []bool{false, true} {
-			pass := d.pass("ada")
-			pass.Participant.Attributes, pass.EditableAttributes = map[string]string{"mood": "new"}, editable
-			expect(t, "the change is taken", d.join(pass).ask(`attributes{values{key:"mood" value:"glad"}}`) == 0, editable)
+			admission := d.admission("ada")
+			admission.Participant.Attributes, admission.EditableAttributes = map[string]string{"mood": "new"}, editable
+			expect(t, "the change is taken", d.join(admission).ask(`attributes{values{key:"mood" value:"glad"}}`) == 0, editable)
 		}
 	})
 }
 
 func TestASecondConnectionFollowsItsParticipantWithoutItsGateway(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		bob, ada, pass := d.joinTethered("bob"), d.joinTethered("ada"), d.pass("second")
+		bob, ada, admission := d.joinWithGatewayDTLS("bob"), d.joinWithGatewayDTLS("ada"), d.admission("second")
 		bob.ask(`extend{vp8_payload_type:96}`)
 		bob.ask(`publish{source:SOURCE_CAMERA codec:CODEC_VP8 mid:"1" layers{}}`)
-		id, transport := ada.attached.Participant, pass.Transport
+		id, transport := ada.attached.Participant, admission.Transport
 		transport.GatewayDtls, transport.ReceivesFor, transport.VideoSlots, transport.Vp8PayloadType = true, id, 1, 96
-		pass.Grants = &signalpb.Grants{Subscribe: true, Hidden: true}
-		second, watch := d.join(pass), fmt.Sprintf(`subscribe{track:%d}`, id+1)
+		admission.Grants = &signalpb.Grants{Subscribe: true, Hidden: true}
+		second, watch := d.join(admission), fmt.Sprintf(`subscribe{track:%d}`, id+1)
 		expect(t, "a subscription", second.ask(watch), 0)
 
 		d.admin(fmt.Sprintf(`grants{participant:%d subscribe:false}`, id))
@@ -104,10 +104,10 @@ func TestASecondConnectionFollowsItsParticipantWithoutItsGateway(t *testing.T) {
 	})
 }
 
-func TestAModeratorsMuteOutlastsATetheredStay(t *testing.T) {
+func TestAModeratorsMuteOutlastsAGatewayDTLSSession(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		speak := func() *signalpb.Event {
-			ada := d.joinTethered("ada")
+			ada := d.joinWithGatewayDTLS("ada")
 			ada.ask(`extend{opus_payload_type:111}`)
 			ada.ask(`publish{source:SOURCE_MICROPHONE codec:CODEC_OPUS mid:"1" layers{}}`)
 			return ada.events[len(ada.events)-1]

@@ -13,7 +13,7 @@ import (
 )
 
 // Nobody asks for what lies before the first packet that they got of an SSRC.
-func TestAViewerCanAskForTheFirstVideoPacketAfterARoll(t *testing.T) {
+func TestAViewerCanAskForTheFirstVideoPacketAfterAnSSRCChange(t *testing.T) {
 	s := newStudio(t)
 	camera, viewer := s.join(0).publish(vp8Camera), s.join(0)
 	viewer.watch(0, camera)

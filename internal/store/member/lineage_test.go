@@ -178,10 +178,10 @@ func TestADiskFromAnAbandonedEraReplacesNoOther(t *testing.T) {
 	s.checkWhole(era, s.nodes...)
 }
 
-// That release drops the histories between a stamp's first and its last, and tells of none.
+// That release drops the lineages between a stamp's first and its last, and tells of none.
 func TestANodeOfThePreviousReleaseVouchesForTheBestLog(t *testing.T) {
-	disk := func(name string, term uint64, histories ...uint64) status {
-		return status{Name: name, Disk: evidence{holding: holding{Holders: []string{"a", "b", "c"}}, Term: term, Index: 9, Histories: histories}}
+	disk := func(name string, term uint64, lineages ...uint64) status {
+		return status{Name: name, Disk: evidence{holding: holding{Holders: []string{"a", "b", "c"}}, Term: term, Index: 9, Lineages: lineages}}
 	}
 	best, old := disk("a", 302, 100, 300), disk("c", 201, 100, 200)
 	for term, vouches := range map[uint64]bool{301: true, 201: false} {
@@ -191,14 +191,14 @@ func TestANodeOfThePreviousReleaseVouchesForTheBestLog(t *testing.T) {
 	}
 }
 
-// compareBranches compares a's disk with two that are on another branch of era 1, in the history 300.
-func compareBranches(era uint32, history uint64) (verdict, error) {
+// compareBranches compares a's disk with two that are on another branch of era 1, in the lineage 300.
+func compareBranches(era uint32, lineage uint64) (verdict, error) {
 	names, v := []string{"a", "b", "c"}, view{}
 	for _, name := range names {
 		v[name] = status{Name: name, Phase: waiting, ID: newID(), Peers: names, Disk: evidence{
-			lineage: lineage{Store: 1, Era: era}, holding: holding{Holders: names}, Term: history, Vote: history, Index: 9, Histories: []uint64{100, history},
+			storeEra: storeEra{Store: 1, Era: era}, holding: holding{Holders: names}, Term: lineage, Vote: lineage, Index: 9, Lineages: []uint64{100, lineage},
 		}}
-		era, history = 1, 300
+		era, lineage = 1, 300
 	}
 	return compare(v, names, ruling{}, time.Now())
 }

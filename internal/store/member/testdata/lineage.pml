@@ -2,8 +2,8 @@
  * A model of one room in a store whose disks may all go back, for Spin. TestModel runs it.
  *
  * rejoin.pml shows that a cluster loses nothing, so the store is one log here. At a comparison of
- * logs it begins a history, from its own log or from any earlier copy. Workers crash, are
- * replaced while they still run, and reach each history at any time or never.
+ * logs it begins a lineage, from its own log or from any earlier copy. Workers crash, are
+ * replaced while they still run, and reach each lineage at any time or never.
  *
  * The claims: no key, SSRC and index is used twice, and no owner adds to a log that lacks a record
  * which the store had acknowledged to it. Each FLAW_ takes one rule out, and must break one of them.
@@ -15,9 +15,9 @@
 #ifndef COMMITS
 #define COMMITS 5
 #endif
-/* With fewer, no history that is lost has a comparison. */
-#ifndef HISTORIES
-#define HISTORIES 3
+/* With fewer, no lineage that is lost has a comparison. */
+#ifndef LINEAGES
+#define LINEAGES 3
 #endif
 #define KEYS 4
 #define INDEXES 4
@@ -26,16 +26,16 @@
 #define RANGES (RUN * (1 + RUN * (1 + RUN)))
 
 typedef Log {
-	/* Each entry is the name of the history in which it was added. */
+	/* Each entry is the name of the lineage in which it was added. */
 	byte length; byte entry[COMMITS + 1];
 	byte epoch, owner, key, ssrc, ceiling, claims;
-	/* The history of the newest claim, and whether its Assign has yet to be sent. */
+	/* The lineage of the newest claim, and whether its Assign has yet to be sent. */
 	byte claimedIn; bool unassigned;
 	/* custody.go */
 	byte whole; bool unvouched
 }
 Log log, saved;
-byte history = 1, keys, commits;
+byte lineage = 1, keys, commits;
 hidden byte k;
 
 inline copy(to, from) {
@@ -45,8 +45,8 @@ inline copy(to, from) {
 	to.whole = from.whole; to.unvouched = from.unvouched
 }
 
-/* An owner, and the position and history of its last acknowledged record. A block is one index, which it uses at once. It last ran in the history ranIn. */
-typedef Worker { bool runs, frozen; byte epoch, key, ssrc, fresh, next, ranIn, vouched, history, position }
+/* An owner, and the position and lineage of its last acknowledged record. A block is one index, which it uses at once. It last ran in the lineage ranIn. */
+typedef Worker { bool runs, frozen; byte epoch, key, ssrc, fresh, next, ranIn, vouched, lineage, position }
 Worker worker[WORKERS];
 /* Each has a bit for each index. */
 byte used[KEYS * RANGES];
@@ -57,31 +57,31 @@ byte used[KEYS * RANGES];
 #define holds(w) (worker[w].runs && log.owner == w && log.epoch == worker[w].epoch)
 /* The store takes an entry only directly after the last. */
 #define owns(w) (holds(w) && worker[w].position == log.length)
-inline commit() { commits++; log.length++; log.entry[log.length] = history }
-inline hear(x) { worker[x].history = history; worker[x].position = log.length }
-inline append(x) { assert(log.entry[log.length] == worker[x].history); commit(); hear(x) }
+inline commit() { commits++; log.length++; log.entry[log.length] = lineage }
+inline hear(x) { worker[x].lineage = lineage; worker[x].position = log.length }
+inline append(x) { assert(log.entry[log.length] == worker[x].lineage); commit(); hear(x) }
 inline stop(x) {
 	worker[x].runs = false; worker[x].frozen = false; worker[x].epoch = 0; worker[x].key = 0; worker[x].ssrc = 0; worker[x].fresh = 0;
-	worker[x].next = 0; worker[x].ranIn = 0; worker[x].vouched = 0; worker[x].history = 0; worker[x].position = 0
+	worker[x].next = 0; worker[x].ranIn = 0; worker[x].vouched = 0; worker[x].lineage = 0; worker[x].position = 0
 }
 inline newKeys() { keys++; log.key = keys; log.ssrc = 0; log.ceiling = 0; log.claims = 0 }
 inline use(x) { assert(!(stream(x) & 1 << worker[x].next)); stream(x) = stream(x) | 1 << worker[x].next; worker[x].next++ }
 inline rotate(x) { worker[x].ssrc = worker[x].fresh; worker[x].next = 0; worker[x].frozen = false }
-inline enterHistory(x) {
+inline enterLineage(x) {
 #ifndef FLAW_A_RETURNING_OWNER_RAISES_ITS_CEILINGS
-	worker[x].frozen = worker[x].frozen || worker[x].ranIn != history;
+	worker[x].frozen = worker[x].frozen || worker[x].ranIn != lineage;
 #endif
-	worker[x].ranIn = history
+	worker[x].ranIn = lineage
 }
 inline carryKeys() {
 #ifdef FLAW_EVERY_SKIP_IS_ALIKE
-	log.claims = (log.whole != history -> (log.claims / RUN + 1) * RUN : log.claims);
+	log.claims = (log.whole != lineage -> (log.claims / RUN + 1) * RUN : log.claims);
 #else
 #ifndef FLAW_RANGES_GO_ON_IN_A_NEW_HISTORY
-	log.claims = (log.whole != history -> (log.claims + 1) * RUN : log.claims);
+	log.claims = (log.whole != lineage -> (log.claims + 1) * RUN : log.claims);
 #endif
 #endif
-	log.whole = history
+	log.whole = lineage
 }
 inline claim(y) {
 	commit(); carryKeys();
@@ -89,25 +89,25 @@ inline claim(y) {
 #ifdef FLAW_AN_EPOCH_NEVER_LEAPS
 	log.epoch++;
 #else
-	/* epochs.go: a room's first claim in a history leaps, by a distance that is that history's own. */
-	log.epoch = log.epoch + (log.claimedIn != history -> history * (COMMITS + 1) : 1);
+	/* epochs.go: a room's first claim in a lineage leaps, by a distance that is that lineage's own. */
+	log.epoch = log.epoch + (log.claimedIn != lineage -> lineage * (COMMITS + 1) : 1);
 #endif
-	log.claimedIn = history; log.owner = y; log.claims++; log.unassigned = false
+	log.claimedIn = lineage; log.owner = y; log.claims++; log.unassigned = false
 }
 inline start(y) {
 	stop(y);
-	worker[y].runs = true; worker[y].epoch = log.epoch; worker[y].key = log.key; worker[y].fresh = log.claims; worker[y].ranIn = history; hear(y)
+	worker[y].runs = true; worker[y].epoch = log.epoch; worker[y].key = log.key; worker[y].fresh = log.claims; worker[y].ranIn = lineage; hear(y)
 }
 
-/* A worker may have run a claim in a history that was lost, and have forgotten that. */
+/* A worker may have run a claim in a lineage that was lost, and have forgotten that. */
 #ifdef FLAW_AN_EARLIER_HISTORYS_CLAIM_IS_ASSIGNED
 #define assignable log.unassigned
 #else
-#define assignable (log.unassigned && log.claimedIn == history)
+#define assignable (log.unassigned && log.claimedIn == lineage)
 #endif
 
 /* A break. For the indexes alone, the skip would do without it. */
-#define doubted (log.whole != history || log.unvouched)
+#define doubted (log.whole != lineage || log.unvouched)
 
 #ifdef FLAW_A_SUCCESSOR_KEEPS_AN_EARLIER_HISTORYS_SSRC
 #define skipped false
@@ -118,16 +118,16 @@ inline start(y) {
 #ifdef FLAW_AN_OWNER_HANDS_OVER_AFTER_A_LOST_VOUCH
 #define handsOver(w) true
 #else
-#define handsOver(w) (worker[w].vouched == 0 || worker[w].vouched == history)
+#define handsOver(w) (worker[w].vouched == 0 || worker[w].vouched == lineage)
 #endif
 
 proctype own(byte w) {
 end:	do
 	:: d_step { worker[w].runs && worker[w].ssrc < worker[w].fresh -> rotate(w); use(w) }
 	:: d_step { mayCommit && owns(w) && worker[w].next < INDEXES ->
-		enterHistory(w); append(w); log.ssrc = worker[w].ssrc; log.ceiling = worker[w].next + 1;
+		enterLineage(w); append(w); log.ssrc = worker[w].ssrc; log.ceiling = worker[w].next + 1;
 		if :: !worker[w].frozen -> use(w) :: else fi }
-	:: d_step { mayCommit && owns(w) && log.whole != history -> enterHistory(w); append(w); carryKeys(); worker[w].vouched = history }
+	:: d_step { mayCommit && owns(w) && log.whole != lineage -> enterLineage(w); append(w); carryKeys(); worker[w].vouched = lineage }
 	:: d_step { worker[w].runs -> stop(w) }
 
 	/* A crash claim brings the next block. Its owner starts when the Assign comes. */
@@ -141,10 +141,10 @@ end:	do
 
 	/* A drain's claim needs no word from the old owner, which hands its place over if it runs. */
 	:: d_step { mayCommit && !worker[w].runs && log.owner == 1 - w && mayRekey ->
-		log.unvouched = log.unvouched || log.whole != history;
+		log.unvouched = log.unvouched || log.whole != lineage;
 		if
 		:: holds(1 - w) && handsOver(1 - w) ->
-			enterHistory(1 - w); claim(w); start(w);
+			enterLineage(1 - w); claim(w); start(w);
 			if
 			:: log.key == worker[1 - w].key ->
 #ifndef FLAW_A_DRAIN_THAWS
@@ -162,8 +162,8 @@ end:	do
 proctype store() {
 end:	do
 	:: d_step { copy(saved, log) }
-	:: d_step { history < HISTORIES -> history++ }
-	:: d_step { history < HISTORIES -> history++; copy(log, saved) }
+	:: d_step { lineage < LINEAGES -> lineage++ }
+	:: d_step { lineage < LINEAGES -> lineage++; copy(log, saved) }
 	od
 }
 

@@ -17,7 +17,7 @@ func (t *transports) toGateway(p *person, datagram []byte) {
 
 // fromGateway takes a datagram for such a client, or the keys that it has agreed.
 func (t *transports) fromGateway(p *person, m *clusterpb.Dtls) {
-	if !p.peer.Transport.Tethered { //mutant:gateway-keys-only
+	if !p.peer.Transport.GatewayDTLS { //mutant:gateway-keys-only
 		return
 	}
 	if datagram := m.GetDatagram(); len(datagram) > 0 {
@@ -37,7 +37,7 @@ func (t *transports) fromGateway(p *person, m *clusterpb.Dtls) {
 
 // renew gives fresh SSRCs to slots of such a client, which cannot be told of one SSRC twice.
 func (t *transports) renew(p *person, spent []uint32) {
-	if p.peer.Transport.Tethered && len(spent) > 0 && len(spent) <= len(p.ssrcs) {
+	if p.peer.Transport.GatewayDTLS && len(spent) > 0 && len(spent) <= len(p.ssrcs) {
 		p.peer.Renew(spent)
 	}
 }

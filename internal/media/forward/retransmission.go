@@ -12,43 +12,43 @@ import (
 // A publisher still has the packets that it sent to a failed worker. The successor asks for them in its
 // first flight, before any packet has shown where a stream stands, and slots then resume with them.
 const (
-	// Media is fetched from this long before the crash. A publisher sends all the audio that is
+	// Media is retransmitted from this long before the crash. A publisher sends all the audio that is
 	// asked for, but only the video that no transport-wide feedback has covered.
-	audioFetchSpan, videoFetchSpan = 40 * time.Millisecond, 400 * time.Millisecond
-	// maxFetchAge is the most by which any of it precedes the takeover.
-	maxFetchAge = 900 * time.Millisecond
+	audioRetransmissionSpan, videoRetransmissionSpan = 40 * time.Millisecond, 400 * time.Millisecond
+	// maxRetransmissionAge is the most by which any of it precedes the takeover.
+	maxRetransmissionAge = 900 * time.Millisecond
 	// Sound that is older than maxSoundAge when it comes would reach its listeners about a second late.
 	maxSoundAge = 800 * time.Millisecond
 	// A publisher takes about as long to send missed video as the outage has lasted. After
 	// this much of one, counted until the first packet could be here, a keyframe is quicker.
 	maxVideoOutage = 280 * time.Millisecond
 
-	// A stream that may be fetched is logged every fetchStep packets. The request for video
+	// A stream that may be retransmitted is logged every retransmissionStep packets. The request for video
 	// covers that, the packets until the log has it, and those of the outage.
-	fetchStep                = 512
-	fetchBefore, fetchBeyond = 256, 1536
+	retransmissionStep                         = 512
+	retransmissionBefore, retransmissionBeyond = 256, 1536
 	// An audio stream is logged when its index strays this far from what its timestamp predicts.
-	fetchSlack = 2
+	retransmissionSlack = 2
 	// One that was logged in a pause can have sent no more packets than this since.
-	fetchAfterPause = 128
+	retransmissionAfterPause = 128
 
 	// A stream that has brought nothing this long after its publisher's first packet is asked for again.
-	fetchPatience = 15 * time.Millisecond
+	retransmissionTimeout = 15 * time.Millisecond
 	// Live sound waits for the answer this much longer than a round trip.
-	holdPatience = 50 * time.Millisecond
+	holdTimeout = 50 * time.Millisecond
 )
 
 // origin is what every Room must know of how a packet came in.
 type origin struct {
 	// shift is what the layer's timeline has added to the publisher's numbers.
 	shift frameID
-	// fetchable says that a successor could fetch the stream, and continued that this owner has.
-	fetchable, continued bool
+	// retransmittable says that a successor could have the stream retransmitted, and continued that this owner has.
+	retransmittable, continued bool
 	// excessive says that the layer puts its track over the limit, and will be dropped if that goes on.
 	excessive bool
 }
 
-// opening is what the log says may be fetched of a stream: what it has carried of a track since some time.
+// opening is what the log says may be retransmitted of a stream: what it has carried of a track since some time.
 type opening struct {
 	track uint32
 	since time.Duration
@@ -56,8 +56,8 @@ type opening struct {
 	duration uint16
 }
 
-// fetch is a successor's request for a stream's indexes, from one to just below another.
-type fetch struct {
+// retransmission is a successor's request for a stream's indexes, from one to just below another.
+type retransmission struct {
 	from, to uint64
 	// Nothing that was due before since is taken. It is 0 if there is no request.
 	since time.Duration
@@ -70,8 +70,8 @@ type fetch struct {
 	heldUntil time.Duration
 }
 
-// fetcher sends a member's requests.
-type fetcher struct {
+// retransmissionRequester sends a member's requests.
+type retransmissionRequester struct {
 	member *Member
 	// crashed is when the last owner stopped.
 	crashed time.Duration
@@ -82,16 +82,16 @@ type fetcher struct {
 	due     time.Duration
 }
 
-func (l *layer) fetchable() bool {
+func (l *layer) retransmittable() bool {
 	t := l.track
 	return t.publisher.resumes && //mutant:fetch-only-if-safe
 		(t.audio() || l.format.Numbered && l.resendsSafely())
 }
 
-// openingNow returns what the log should say may be fetched of the stream.
+// openingNow returns what the log should say may be retransmitted of the stream.
 func (in *inbound) openingNow(now time.Duration) opening {
 	l := in.layer
-	if l == nil || l.in != in || l.next == 0 || !l.fetchable() {
+	if l == nil || l.in != in || l.next == 0 || !l.retransmittable() {
 		return in.opening
 	}
 	current := opening{track: l.track.info.Id, since: now}
@@ -104,18 +104,18 @@ func (in *inbound) openingNow(now time.Duration) opening {
 	return current
 }
 
-// outrunsFetch reports that a successor would ask for the wrong indexes, unless the stream is logged again.
-func (in *inbound) outrunsFetch() bool {
+// outrunsRetransmission reports that a successor would ask for the wrong indexes, unless the stream is logged again.
+func (in *inbound) outrunsRetransmission() bool {
 	packets := int64(in.newest.index - in.logged.index)
 	if duration := int64(in.opening.duration); duration != 0 {
 		off := int64(int32(in.newest.timestamp-in.logged.timestamp))/duration - packets
-		return max(off, -off) > fetchSlack
+		return max(off, -off) > retransmissionSlack
 	}
-	return in.opening.track != 0 && packets >= fetchStep
+	return in.opening.track != 0 && packets >= retransmissionStep
 }
 
 // plan decides what to ask for after a crash.
-func (f *fetcher) plan(crashed time.Duration) {
+func (f *retransmissionRequester) plan(crashed time.Duration) {
 	m := f.member
 	started := m.room.started
 	f.crashed = crashed
@@ -133,26 +133,26 @@ func (f *fetcher) plan(crashed time.Duration) {
 		}
 		f.repeats = true
 		if !l.track.audio() {
-			in.fetch = fetch{
-				from: logged.index - min(logged.index, fetchBefore), to: logged.index + fetchBeyond,
-				since: max(crashed-videoFetchSpan, started-maxFetchAge, in.opening.since),
+			in.retransmission = retransmission{
+				from: logged.index - min(logged.index, retransmissionBefore), to: logged.index + retransmissionBeyond,
+				since: max(crashed-videoRetransmissionSpan, started-maxRetransmissionAge, in.opening.since),
 			}
 			continue
 		}
 		indexAt := func(at time.Duration) uint64 {
 			return logged.index + uint64(max(at-logged.at, 0)/audioLength(in.opening.duration))
 		}
-		since := max(crashed-audioFetchSpan, started-maxFetchAge, in.opening.since)
-		in.fetch = fetch{from: max(indexAt(since), fetchSlack) - fetchSlack, to: indexAt(started+eagerSpan) + fetchSlack, since: since}
+		since := max(crashed-audioRetransmissionSpan, started-maxRetransmissionAge, in.opening.since)
+		in.retransmission = retransmission{from: max(indexAt(since), retransmissionSlack) - retransmissionSlack, to: indexAt(started+eagerSpan) + retransmissionSlack, since: since}
 		if in.opening.duration == 0 {
-			in.fetch.from, in.fetch.to = logged.index+1, logged.index+fetchAfterPause
+			in.retransmission.from, in.retransmission.to = logged.index+1, logged.index+retransmissionAfterPause
 		}
 		in.indexes.KeepHoles()
 	}
 }
 
 // start sends the requests, when the member is first reached.
-func (f *fetcher) start(now time.Duration) {
+func (f *retransmissionRequester) start(now time.Duration) {
 	late := now+f.member.roundTrip-f.crashed > maxVideoOutage
 	for _, t := range f.member.sources.tracks {
 		// A screen's keyframe takes longer to leave than all that may have been missed.
@@ -164,18 +164,18 @@ func (f *fetcher) start(now time.Duration) {
 			continue
 		}
 		for _, l := range t.layers {
-			l.forgoFetch(now)
+			l.forgoRetransmission(now)
 		}
 	}
 	f.ask(now)
 }
 
-// forgoFetch has the viewers of a layer start on a keyframe.
-func (l *layer) forgoFetch(now time.Duration) {
-	if l.in == nil || !l.in.fetching(now) {
+// forgoRetransmission has the viewers of a layer start on a keyframe.
+func (l *layer) forgoRetransmission(now time.Duration) {
+	if l.in == nil || !l.in.retransmitting(now) {
 		return
 	}
-	l.in.fetch = fetch{}
+	l.in.retransmission = retransmission{}
 	l.requestKeyframe(true, now)
 	for _, s := range l.track.watchers {
 		s.pending = s.pending && int(s.mapping.layer) != l.number
@@ -183,21 +183,21 @@ func (l *layer) forgoFetch(now time.Duration) {
 }
 
 // heard notes an RTP packet, which shows that the member sends here.
-func (f *fetcher) heard(now time.Duration) {
+func (f *retransmissionRequester) heard(now time.Duration) {
 	if f.repeats && f.due == 0 {
-		f.due = now + fetchPatience
+		f.due = now + retransmissionTimeout
 		f.member.wake(f.due)
 	}
 }
 
-func (f *fetcher) service(now time.Duration) {
+func (f *retransmissionRequester) service(now time.Duration) {
 	if f.holds {
 		f.holds = false
 		for _, in := range f.member.sources.inbound {
 			in.release(now)
-			if len(in.fetch.held) > 0 {
+			if len(in.retransmission.held) > 0 {
 				f.holds = true
-				f.member.wake(in.fetch.heldUntil)
+				f.member.wake(in.retransmission.heldUntil)
 			}
 		}
 	}
@@ -212,71 +212,71 @@ func (f *fetcher) service(now time.Duration) {
 }
 
 // ask goes from the smallest layer up, since a publisher may answer in that order.
-func (f *fetcher) ask(now time.Duration) {
+func (f *retransmissionRequester) ask(now time.Duration) {
 	m := f.member
 	for _, t := range m.sources.tracks {
 		for _, l := range t.layers {
 			in := l.in
-			if in == nil || !in.fetching(now) || in.fetch.answered {
+			if in == nil || !in.retransmitting(now) || in.retransmission.answered {
 				continue
 			}
-			to := in.fetch.to
+			to := in.retransmission.to
 			if l.next != 0 {
 				to = min(to, l.first-indexBase)
 			}
-			if in.fetch.from < to {
-				m.out.sendControl(feedback.AppendNackRange(m.out.path.Buffer(), 0, in.ssrc, uint16(in.fetch.from), int(to-in.fetch.from)))
+			if in.retransmission.from < to {
+				m.out.sendControl(feedback.AppendNackRange(m.out.path.Buffer(), 0, in.ssrc, uint16(in.retransmission.from), int(to-in.retransmission.from)))
 			}
 		}
 	}
 }
 
-func (in *inbound) fetching(now time.Duration) bool {
-	return in.fetch.since != 0 && in.layer != nil && in.layer.in == in && now-in.layer.track.room.started < in.layer.track.fetchSpan()
+func (in *inbound) retransmitting(now time.Duration) bool {
+	return in.retransmission.since != 0 && in.layer != nil && in.layer.in == in && now-in.layer.track.room.started < in.layer.track.retransmissionSpan()
 }
 
-// mayFetch reports whether a packet from before the takeover is one that was asked for.
-func (in *inbound) mayFetch(timestamp uint32, now time.Duration) bool {
-	if !in.fetching(now) || in.layer.track.audio() && in.lateBy(timestamp, now) > maxSoundAge {
+// mayRequestRetransmission reports whether a packet from before the takeover is one that was asked for.
+func (in *inbound) mayRequestRetransmission(timestamp uint32, now time.Duration) bool {
+	if !in.retransmitting(now) || in.layer.track.audio() && in.lateBy(timestamp, now) > maxSoundAge {
 		return false
 	}
-	return now-in.lateBy(timestamp, now) >= in.fetch.since //mutant:fetch-span
+	return now-in.lateBy(timestamp, now) >= in.retransmission.since //mutant:fetch-span
 }
 
 // wentElsewhere reports that a packet was first sent before the publisher turned to this owner. The last one may have forwarded it.
 func (l *layer) wentElsewhere(p *Packet, now time.Duration) bool {
 	in := l.in
 	switch {
-	case !in.fetching(now):
+	case !in.retransmitting(now):
 		return false
 	case p.resent || l.track.audio():
-		return in.lateBy(p.Timestamp, in.fetch.began) > maxEarly
+		return in.lateBy(p.Timestamp, in.retransmission.began) > maxEarly
 	}
 	// It waited in the publisher's pacer, or is a replay.
 	return in.lateBy(p.Timestamp, l.track.room.started) > maxLate
 }
 
-// continueRun makes a run that is beginning the sequel of the last owner's, if its stream is being fetched.
+// continueRun makes a run that is beginning the sequel of the last owner's, if its stream is being retransmitted.
 func (l *layer) continueRun(now time.Duration) {
-	if in := l.in; in.fetching(now) && !in.fetch.continued {
-		in.fetch.began, in.fetch.continued = cmp.Or(in.fetch.began, now), true
+	if in := l.in; in.retransmitting(now) && !in.retransmission.continued {
+		in.retransmission.began, in.retransmission.continued = cmp.Or(in.retransmission.began, now), true
 		l.continued, l.clock = true, clock{in.logged.timestamp, in.logged.at}
 	}
 }
 
-// hold reports whether an audio packet must wait for fetched ones. A jitter buffer that had played it would drop those.
+// hold reports whether an audio packet must wait for retransmitted ones. A jitter buffer that had played it would drop those.
 func (l *layer) hold(in *inbound, p *Packet, now time.Duration) bool {
-	f, m := &in.fetch, l.track.publisher
-	if !in.fetching(now) || !l.track.audio() {
+	f, m := &in.retransmission, l.track.publisher
+	if !in.retransmitting(now) || !l.track.audio() {
 		return false
 	}
 	if f.began == 0 {
-		f.began, f.heldUntil = now, now+m.roundTrip+holdPatience
+		f.began, f.heldUntil = now, now+m.roundTrip+holdTimeout
 	}
 	if now >= f.heldUntil || p.Index <= max(l.next, indexBase+max(in.logged.index+1, f.from)) || l.wentElsewhere(p, now) {
 		return false
 	}
-	f.held, m.fetcher.holds = append(f.held, *p), true
+	f.held, m.retransmissionRequester.holds = append(f.held, *p), true
 	f.held[len(f.held)-1].Payload = slices.Clone(p.Payload)
 	m.wake(f.heldUntil)
 	return true
@@ -284,25 +284,25 @@ func (l *layer) hold(in *inbound, p *Packet, now time.Duration) bool {
 
 // release passes on the held packets, once they are next or have waited long enough.
 func (in *inbound) release(now time.Duration) {
-	held := in.fetch.held
+	held := in.retransmission.held
 	if len(held) == 0 || in.layer == nil {
 		return
 	}
-	if behindHole := held[0].Index > in.layer.next; behindHole && now < in.fetch.heldUntil {
+	if behindHole := held[0].Index > in.layer.next; behindHole && now < in.retransmission.heldUntil {
 		return
 	}
-	in.fetch.held, in.fetch.heldUntil = nil, 0
+	in.retransmission.held, in.retransmission.heldUntil = nil, 0
 	for i := range held {
 		in.layer.arrived(in, &held[i], now)
 	}
 }
 
-// takeFetched takes a retransmitted video packet while its stream is being fetched.
-func (l *layer) takeFetched(sequence uint16, p *Packet, now time.Duration) {
+// takeRetransmitted takes a retransmitted video packet while its stream is being retransmitted.
+func (l *layer) takeRetransmitted(sequence uint16, p *Packet, now time.Duration) {
 	in := l.in
-	p.Index = indexBase + index.Extend(in.fetch.from, sequence)
-	asked := p.Index >= indexBase+in.fetch.from && p.Index < max(indexBase+in.fetch.to, l.next)
-	if !asked || !in.mayFetch(p.Timestamp, now) || l.at(p.Index) != nil {
+	p.Index = indexBase + index.Extend(in.retransmission.from, sequence)
+	asked := p.Index >= indexBase+in.retransmission.from && p.Index < max(indexBase+in.retransmission.to, l.next)
+	if !asked || !in.mayRequestRetransmission(p.Timestamp, now) || l.at(p.Index) != nil {
 		return
 	}
 	if l.next == 0 {
@@ -314,13 +314,13 @@ func (l *layer) takeFetched(sequence uint16, p *Packet, now time.Duration) {
 
 // noteOrigin tells the other Rooms and the slots how a local publisher's packet came in.
 func (l *layer) noteOrigin(p *Packet) {
-	p.origin = origin{l.timeline.shift, l.fetchable(), l.continued, l.track.excess[l.number].over}
-	if p.fetched {
+	p.origin = origin{l.timeline.shift, l.retransmittable(), l.continued, l.track.excess[l.number].over}
+	if p.retransmitted {
 		// A drain's successor would not know who may have it.
-		p.given, l.in.fetch.answered = true, true
-		l.track.room.counts.Fetched++
+		p.given, l.in.retransmission.answered = true, true
+		l.track.room.counts.FromFailover++
 	}
 }
 
-// shut ends all fetching of a stream whose track is muted, unmuted or ended.
-func (in *inbound) shut() { in.opening, in.fetch = opening{}, fetch{} }
+// shut ends all retransmission of a stream whose track is muted, unmuted or ended.
+func (in *inbound) shut() { in.opening, in.retransmission = opening{}, retransmission{} }

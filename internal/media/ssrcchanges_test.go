@@ -16,16 +16,16 @@ func (p *peer) followRoute() {
 			p.slots[index.FirstAudio+i] = inbound{}
 		}
 	}
-	p.rolled = ssrcs
+	p.changedSSRCs = ssrcs
 	if confirm {
 		p.member.Confirm(ssrcs)
 	}
 }
 
-// A standby reaches a viewer with no signalling, but only a route can tell her of the slots that rolled at the crash.
+// A standby reaches a viewer with no signalling, but only a route can tell her of the slots that changed SSRC at the crash.
 // She would report all that came on those as lost, and miss their keyframes.
-func TestSlotsThatRollAtACrashWaitForALateRoute(t *testing.T) {
-	for name, roll := range map[string]func(*logpb.Member){
+func TestSlotsThatChangeSSRCAtACrashWaitForALateRoute(t *testing.T) {
+	for name, ssrcChange := range map[string]func(*logpb.Member){
 		"every slot": func(m *logpb.Member) { m.Claims = index.Skip(m.Claims) },
 		"two tiles": func(m *logpb.Member) {
 			for _, slot := range m.Progress.Slots[index.FirstVideo:][:2] {
@@ -41,7 +41,7 @@ func TestSlotsThatRollAtACrashWaitForALateRoute(t *testing.T) {
 				v.watch(slot, c.join(0).publish(false, false), 0)
 			}
 			c.run(3 * time.Second)
-			roll(v.logged)
+			ssrcChange(v.logged)
 			c.handOff(false)
 			c.run(1100 * ms)
 			v.followRoute()

@@ -37,7 +37,7 @@ func (p *peer) passDTLS(datagram []byte) {
 // gateway can tell whether DTLS is fresh, so that counts only for a client that has no SRTP or SRTCP to show.
 func (p *peer) movesByDTLS(packet []byte) bool {
 	const mediaSilence = 2 * time.Second
-	return p.handle.Transport.Tethered && protocol.ContentType(packet[0]) == protocol.ContentTypeApplicationData &&
+	return p.handle.Transport.GatewayDTLS && protocol.ContentType(packet[0]) == protocol.ContentTypeApplicationData &&
 		(p.mediaAt == 0 || p.partition.now()-p.mediaAt > mediaSilence)
 }
 
@@ -76,8 +76,8 @@ func (c renew) apply(p *peer) {
 			ssrcs[i]++
 		}
 	}
-	p.member.RotatePast(ssrcs)
-	p.partition.Owner.Notify(p.rotated())
+	p.member.ChangeSSRCsPast(ssrcs)
+	p.partition.Owner.Notify(p.ssrcsChanged())
 }
 
 // Agreed returns what stands for the end of a handshake here, for keys that the client's gateway has agreed.
