@@ -5,9 +5,6 @@ go 1.26.0
 // Before Linux 6.17 a multipath listener refuses TCP_MAXSEG, which internal/tcp needs.
 godebug multipathtcp=0
 
-// Half of ffmpeg 8.0's DTLS certificates have a negative serial number. A client's is trusted by its fingerprint alone.
-godebug x509negativeserial=1
-
 require (
 	github.com/KimMachineGun/automemlimit v1.0.2
 	github.com/alecthomas/kong v1.17.0

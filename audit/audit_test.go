@@ -5,7 +5,6 @@ package main
 import (
 	"bytes"
 	"encoding/binary"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/lanternwork/lantern/audit/judge"
 	"github.com/lanternwork/lantern/audit/record"
+	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -29,7 +29,11 @@ var doctorings = []struct {
 	doctor func(doctor)
 }{
 	{"the log loses its tail", judge.Durable, func(d doctor) {
-		d.lastLogs(func(l *adminpb.Log) { l.Entries = l.Entries[:len(l.Entries)-10] })
+		d.lastLogs(func(l *adminpb.Log) {
+			asked := requested(l)
+			last := asked[len(asked)-1] // Bookkeeping that no client has seen may follow it.
+			l.Entries = slices.DeleteFunc(l.Entries, func(e *adminpb.LogEntry) bool { return e.Position >= last.Position })
+		})
 	}},
 	{"an acknowledged entry is replaced", judge.Durable, func(d doctor) {
 		d.lastLogs(func(l *adminpb.Log) { requested(l)[3].Kind = &signalpb.Event_Reconnected{} })
@@ -96,6 +100,9 @@ var doctorings = []struct {
 	}},
 	{"a successor's timestamps go back", judge.Clocks, func(d doctor) {
 		d.forge(func(h *rtp.Header) { h.CSRC[0]++; h.SequenceNumber += 20000; h.Timestamp -= 90000 })
+	}},
+	{"a successor's timestamps leap by an hour", judge.Clocks, func(d doctor) {
+		d.forge(func(h *rtp.Header) { h.CSRC[0]++; h.SequenceNumber += 20000; h.Timestamp += 3600 * 48000 })
 	}},
 	{"sound is played twice", judge.Media, func(d doctor) {
 		d.tapes(func(e record.Entry) []record.Entry {
@@ -271,17 +278,13 @@ var timed = []judge.Check{
 
 func TestTheJudgeCatchesDoctoredRecords(t *testing.T) {
 	dir := t.TempDir()
-	o := options{Lantern: build(t), Seed: 1, People: 8, Meetings: 1, Plays: []string{"kill-worker", "drain-worker", "lose-quorum"}}
+	o := options{Lantern: clustertest.Binary(t), Seed: 1, People: 8, Meetings: 1, Plays: []string{"kill-worker", "drain-worker", "lose-quorum"}}
 	truth := perform(t, o)
 	truth.Lags, truth.SlowSyncs, truth.Standstills = nil, nil, nil
 	path := filepath.Join(dir, "record")
 	must(t, truth.Save(path))
 	before := judge.Judge(truth)
-	for _, f := range before.Findings {
-		if !slices.Contains(timed, f.Check) {
-			t.Errorf("the true record breaks %s: %s", f.Check, f.Text)
-		}
-	}
+	requireSafety(t, before)
 	// A busy machine may have left gaps in the true record, so a doctoring must bring a finding of its own.
 	added := func(v *judge.Verdict, check judge.Check) []judge.Finding {
 		return slices.DeleteFunc(slices.Clone(v.Findings), func(f judge.Finding) bool {
@@ -339,6 +342,16 @@ func TestTheJudgeCatchesDoctoredRecords(t *testing.T) {
 	})
 }
 
+// requireSafety wants every check to hold that no slowness can break.
+func requireSafety(t *testing.T, verdict *judge.Verdict) {
+	t.Helper()
+	for _, f := range verdict.Findings {
+		if !slices.Contains(timed, f.Check) {
+			t.Errorf("the true record breaks %s: %s", f.Check, f.Text)
+		}
+	}
+}
+
 func perform(t *testing.T, o options) *record.Record {
 	servers, err := o.start(t.Context())
 	must(t, err)
@@ -346,14 +359,6 @@ func perform(t *testing.T, o options) *record.Record {
 	r, err := o.perform(t.Context(), servers)
 	must(t, err)
 	return r
-}
-
-func build(t *testing.T) string {
-	binary := filepath.Join(t.TempDir(), "lantern")
-	if output, err := exec.Command("go", "build", "-o", binary, "../cmd/lantern").CombinedOutput(); err != nil {
-		t.Fatal(err, string(output))
-	}
-	return binary
 }
 
 func must(t *testing.T, err error) {

@@ -32,6 +32,7 @@ type options struct {
 	HD       bool     `help:"Cameras send 500 and 1,700 kbit/s. The record then grows by about 50 MB a minute for each person."`
 	Meetings int      `default:"4" help:"How many scripted meetings, with roles and guests, run at a time."`
 	Lapses   bool     `default:"true" negatable:"" help:"Also hold scripted meetings whose clients' own networks fail."`
+	Distant  bool     `default:"true" negatable:"" help:"Also hold a call with distant people, who need parity, and talkers who use DTX."`
 	Plays    []string `help:"The faults to play, in order. The default is all of them, shuffled."`
 	Growth   bool     `help:"In place of the plays, add two shards under calls and faults."`
 	Keep     bool     `help:"Keep the record and the servers' logs of a run that passes too."`

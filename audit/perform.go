@@ -47,10 +47,15 @@ func (o options) perform(ctx context.Context, servers *site.Site) (*record.Recor
 	var watcher sync.WaitGroup
 	watcher.Go(func() { watchDisk(calls, recorder, filepath.Join(servers.Logs(), "sync")) })
 	people.Start(calls, busy, random, sizes)
+	rooms := len(sizes)
+	if o.Distant {
+		people.StartDistantRoom(crowd.RoomName(rooms), rand.New(rand.NewPCG(o.Seed, 1)))
+		rooms++
+	}
 	injector.Call = people.StartCall(busy, "call-1")
 	people.StartCall(busy, "call-2")
 	time.Sleep(calm)
-	people.StartApp(busy, len(sizes))
+	people.StartApp(busy, rooms)
 	people.StartMeetings(busy, o.Meetings)
 	if o.Lapses {
 		people.StartLapses(busy)
@@ -66,7 +71,7 @@ func (o options) perform(ctx context.Context, servers *site.Site) (*record.Recor
 	// A room that cannot be read is the judge's business.
 	deadline, cancel := context.WithTimeout(ctx, 15*time.Second)
 	defer cancel()
-	for room := range sizes {
+	for room := range rooms {
 		crowd.Await(deadline, 5*time.Second, func() bool { return people.ReadBack(ctx, crowd.RoomName(room)) })
 	}
 	// After a storm, webhooks may be tried as much as 10 s apart.

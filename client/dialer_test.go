@@ -170,6 +170,53 @@ func TestOneSilentGatewayDoesNotSlowTheLeavingOfTheNext(t *testing.T) {
 	})
 }
 
+func TestAPauseThatIsOverDoesNotSlowTheLeavingOfItsGateway(t *testing.T) {
+	pong := func(r *rig, trip time.Duration) {
+		r.step(func(now time.Duration) { r.ping(r.signal.conn, beatInterval, now) })
+		time.Sleep(trip)
+		r.step(func(now time.Duration) {
+			pong := &signalpb.Ping{Nonce: uint64(r.signal.conn.pingSent)}
+			r.receiveMessage(r.signal.conn, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Pong{Pong: pong}}, now)
+		})
+	}
+	for what, answerPromptly := range map[string]func(*rig){
+		"ping": func(r *rig) { pong(r, 0) },
+		"request": func(r *rig) {
+			r.feed(1, 11, 11, &signalpb.Event{Position: 11, Actor: self, Counter: r.SetAttributes(nil).Counter})
+		},
+	} {
+		inCall(t, func(r *rig) {
+			conn := r.conn()
+			r.set(true, 1000)
+			pong(r, 4*time.Second)
+			answerPromptly(r)
+			if r.conn() != conn {
+				r.t.Fatal("the gateway was left in its pause")
+			}
+			r.set(true, 0)
+			r.step(r.probeGateway)
+			if took := r.until(func() bool { return r.conn() != conn }); took > silence {
+				r.t.Errorf("after its prompt answer to a %s, a silent gateway was trusted for %v", what, took)
+			}
+		})
+	}
+}
+
+func TestTheAnswerToARepeatedRequestSaysNothingOfTheRoundTrip(t *testing.T) {
+	inCall(t, func(r *rig) {
+		request := r.SetAttributes(nil)
+		r.attach(2, false)
+		r.step(func(time.Duration) { r.signal.rtt = silence })
+		r.feed(2, 11, 11, &signalpb.Event{Position: 11, Actor: self, Counter: request.Counter})
+		r.wantState(request, "acknowledged")
+		r.step(func(time.Duration) {
+			if r.signal.rtt != silence {
+				r.t.Errorf("the round trip is taken to be %v", r.signal.rtt)
+			}
+		})
+	})
+}
+
 func TestAQuietClientWithoutSignallingShowsThatItIsPresent(t *testing.T) {
 	inCall(t, func(r *rig) {
 		r.set(false, 1000)

@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"github.com/pion/rtp/codecs"
@@ -11,14 +10,7 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// H.264 packets do not say which one begins a frame, and have no picture id. So a
-// frame follows the last one if no packet is missing between them, padding included.
-
-const (
-	h264Keyframe = codec.SPS | codec.PPS | codec.IDR
-	// maxPadding bounds the padding packets that wait behind a missing one.
-	maxPadding = 256
-)
+const h264Keyframe = codec.SPS | codec.PPS | codec.IDR
 
 func h264Units(payload []byte) codec.Units {
 	return codec.Inspect(signalpb.Codec_CODEC_H264, payload).Units
@@ -28,26 +20,6 @@ func h264Units(payload []byte) codec.Units {
 func describeH264(p *Packet, marker bool) {
 	units := h264Units(p.Payload)
 	p.First, p.Last, p.Keyframe = false, marker && units.Has(codec.Slice), units.Has(codec.SPS)
-}
-
-// skipPadding moves the floor past the padding that directly follows the last frame.
-func (a *assembler) skipPadding() {
-	for slices.Contains(a.padding, a.floor) {
-		a.floor++
-	}
-	a.padding = slices.DeleteFunc(a.padding, func(index uint64) bool { return index < a.floor })
-	a.padding = a.padding[max(0, len(a.padding)-maxPadding):]
-}
-
-// annexB appends a frame's payloads, which must be in order, as a byte stream with start codes.
-func annexB(dst []byte, f *partial) []byte {
-	var depacketizer codecs.H264Packet
-	for _, p := range f.parts {
-		// A malformed payload gives nothing, and the decoder deals with the rest.
-		units, _ := depacketizer.Unmarshal(f.data[p.start:p.end])
-		dst = append(dst, units...)
-	}
-	return dst
 }
 
 // addH264Frame sends a frame that is in Annex B format, as in RFC 6184. It aggregates

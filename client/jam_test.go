@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pion/rtcp"
+	"github.com/pion/rtp"
 	"github.com/pion/stun/v4"
 
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -131,6 +132,41 @@ func TestAStandbyThatHasTakenOverNoLongerExcusesASilentGateway(t *testing.T) {
 		r.set(true, 0)
 		if took := r.until(func() bool { return r.conn() != first }); took > idleInterval+silence+20*time.Millisecond {
 			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+// padding returns the probe that a successor sends on a silent slot.
+func (r *rig) padding(index uint64) []byte {
+	p := rtp.Packet{Header: rtp.Header{Version: 2, Padding: true, PaddingSize: 1, SSRC: audioSSRC, SequenceNumber: uint16(index), CSRC: []uint32{1, 0}}}
+	return must(r.toClient.EncryptRTP(nil, must(p.Marshal()), nil))
+}
+
+func TestTheEndOfABurstOfProbesAlarmsNoIdleClient(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.nameStandby(1)
+		r.step(func(now time.Duration) { r.transport.ice.checkAt = now + beatInterval })
+		before := r.tally()
+		r.arrive(r.padding(1), r.padding(2), r.padding(3))
+		time.Sleep(time.Second)
+		if checks, pings := len(r.takeDatagrams(stun.IsMessage)), r.tally().pings-before.pings; checks > 0 || pings > 0 {
+			t.Errorf("%d checks and %d pings", checks, pings)
+		}
+	})
+}
+
+func TestAnIdleClientWaitsAMomentForItsNomination(t *testing.T) {
+	inCall(t, func(r *rig) {
+		toSuccessor := func(d sentDatagram) bool { return d.to == workerOf(2) }
+		r.nameStandby(1)
+		r.attach(2, false)
+		time.Sleep(stall - time.Millisecond)
+		if slices.ContainsFunc(r.takeDatagrams(stun.IsMessage), toSuccessor) {
+			t.Error("it checked while the nomination may have been on its way")
+		}
+		time.Sleep(2 * time.Millisecond)
+		if !slices.ContainsFunc(r.takeDatagrams(stun.IsMessage), toSuccessor) {
+			t.Error("it did not check, though no nomination came")
 		}
 	})
 }

@@ -12,7 +12,7 @@ type Origin struct {
 	Epoch uint64
 	Track uint32
 	Video bool
-	// Codec is Opus or VP8, or one that Config allows. A track may change between VP8 and VP9 at a keyframe.
+	// Codec is Opus or VP8, or one that Config allows. A track may change between VP8, VP9 and AV1 at a keyframe.
 	Codec signalpb.Codec
 	// Slot counts video slots from 0. For audio, 0 to 2 carry the loudest talkers,
 	// and those of SubscribeAudio follow.
@@ -28,7 +28,7 @@ type Packet struct {
 	Timestamp uint32
 	// Captured is as in Frame.
 	Captured time.Time
-	// First and Last mark the ends of a frame. An audio packet has both, and H.264 has no First.
+	// First and Last mark the ends of a frame. An audio packet has both, and H.264 and AV1 have no First.
 	First, Last bool
 	// Keyframe is set on the first packet of one, and on any H.264 packet that has an SPS.
 	Keyframe bool
@@ -38,10 +38,13 @@ type Packet struct {
 	Recovered bool
 	// PictureID has 15 bits.
 	PictureID uint16
-	// Payload is the frame's bytes, without the payload descriptor of VP8 or VP9. For H.264 it is the RTP payload.
+	// Payload is the frame's bytes, without the payload descriptor of VP8 or VP9. For H.264 and AV1 it is the RTP payload.
 	Payload []byte
 
 	tag media.Tag
+	// temporal and layerSync are as in Frame. beginsLayer marks the start of each of a VP9 picture's spatial layers.
+	temporal               uint8
+	layerSync, beginsLayer bool
 }
 
 // Frame is one whole encoded frame of a slot.
@@ -54,7 +57,11 @@ type Frame struct {
 	Captured  time.Time
 	Keyframe  bool
 	PictureID uint16
-	// Data is in Annex B format for H.264.
+	// Temporal and LayerSync are as in Sample. The frames of the highest temporal layers need not be decoded.
+	Temporal  uint8
+	LayerSync bool
+	// Data is in Annex B format for H.264. For AV1 it is OBUs with their sizes, and no temporal delimiter.
+	// A picture of VP9 that has spatial layers is a superframe.
 	Data []byte
 }
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// maxOverlap is more frames than a worker sends again when a camera's slot changes its SSRC.
-const maxOverlap = 32
+// maxOverlap is more frames than a worker sends again when a slot changes its SSRC. Of a still screen it sends all that it caches.
+const maxOverlap = maxPartials + 1
 
 // overlap finds the frames that a slot's new SSRC repeats. That begins at the last keyframe, since a browser
 // has dropped the old SSRC by then, but this client has played on. Their numbers are new, so only their bytes show them.

@@ -28,7 +28,7 @@ func (r *receiver) unwrapParity(s source, plain []byte, header *rtp.Header, now 
 	}
 	p.Payload = nil
 	lost, index := s.decoder.Recover(p.Index, payload)
-	if lost == nil || len(lost.CSRC) < 2 || lost.CSRC[0] != header.CSRC[0] {
+	if lost == nil || len(lost.CSRC) < 2 || lost.CSRC[0] != header.CSRC[0] { //mutant:parity-of-one-epoch
 		return header
 	}
 	r.unwrapVideo(s, header, now) // Its own index has come.
@@ -67,6 +67,6 @@ func (e *encoding) addParity(b *burst, keyframe bool, timestamp uint32, now time
 		p := e.remember(now)
 		*p = sent{payload: p.payload[:0]} // It is never sent again.
 		e.packets, e.octets = e.packets+1, e.octets+uint32(1+len(payload))
-		b.addRTP(&e.media, append(append(e.header(b, &e.media, videoRedType, timestamp, nil), parityType), payload...))
+		b.addRTP(&e.media, append(append(e.header(b, &e.media, videoRedType, timestamp, nil), parityType), payload...)) //mutant:uplink-parity-index
 	}
 }

@@ -51,6 +51,35 @@ func TestParityOfAnOldEpochBringsNothingBack(t *testing.T) {
 	})
 }
 
+func TestANewEpochsParityBringsNoOlderPacketBack(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.attach(2, false)
+		var encoder parity.Encoder
+		old := rtp.Packet{Header: rtp.Header{Version: 2, Marker: true, PayloadType: vp8Type, CSRC: []uint32{1, 1}}, Payload: vp8(1, "Ka.")}
+		encoder.Add(1, must(old.Marshal()), sequenceExtension, 0)
+		r.payloadType = videoRedType
+		r.arrive(r.protect(2, videoSSRC, 2, false, append([]byte{parityType}, slices.Collect(encoder.Take())[0]...)))
+		r.wantGiven()
+	})
+}
+
+func TestACamerasParityUsesNoIndexTwice(t *testing.T) {
+	inCall(t, func(r *rig) {
+		track := r.publish(TrackConfig{Source: signalpb.Source_SOURCE_CAMERA})
+		r.sendRTCP(&rtcp.ReceiverReport{Reports: []rtcp.ReceptionReport{{SSRC: track.encodings[0].media.ssrc, FractionLost: 1}}})
+		r.session.route.TakesParity, r.transport.ice.trips = true, [2]time.Duration{parity.Distant, parity.Distant}
+		for _, captured := range []time.Duration{0, time.Second} {
+			r.write(track, Sample{Data: make([]byte, 2000), Time: captured})
+		}
+		packets := r.takeRTP()
+		for i, p := range packets {
+			if len(packets) != 6 || p.SequenceNumber != packets[0].SequenceNumber+uint16(i) {
+				r.t.Fatalf("she sent %v", packets)
+			}
+		}
+	})
+}
+
 func TestOnlyADistantLossyCameraSendsParityToAWorkerThatTakesIt(t *testing.T) {
 	for _, c := range []struct {
 		roundTrip   time.Duration

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"encoding/binary"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -21,7 +20,7 @@ func (t *transport) followPosted(payload []byte, now time.Duration) {
 	route := m.GetRoute()
 	t.follow(m.Epoch, route, len(route.Succession) == 0, now)
 	if route.Confirm {
-		t.ice.unconfirmed, _ = binary.Append(nil, binary.BigEndian, route.Ssrcs) // It fails only for other types.
+		t.ice.unconfirmed = route.Ssrcs
 		t.ice.check(now)
 	}
 }

@@ -57,8 +57,8 @@ const (
 	checksSettle = time.Second
 	// unansweredAfter is how long the worker must be silent, beyond the round trip, before it is told so.
 	unansweredAfter = 2 * time.Second
-	// A round trip is reported again once it has changed by a fifth, and by this much.
-	roundTripStep = 20 * time.Millisecond
+	// A round trip is reported again once it has changed by a fifth, and by this much. A worker with no media answers up to that late.
+	roundTripStep = 100 * time.Millisecond
 )
 
 // checkReporter tells the worker how the client's ICE checks fare. The worker cannot measure

@@ -225,6 +225,31 @@ func TestTheFramesThatANewSSRCRepeatsArePlayedOnce(t *testing.T) {
 	})
 }
 
+func TestALossInAStreamThatKeepsItsOrderIsAskedForAtOnce(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.arrive(r.video(1, 1, 1, "Ka."))
+		time.Sleep(2 * time.Second)
+		r.arrive(r.video(1, 3, 3, "Dc."))
+		time.Sleep(time.Millisecond)
+		if nacks := takeRTCP[*rtcp.TransportLayerNack](r); len(nacks) != 1 {
+			r.t.Errorf("the NACKs were %v", nacks)
+		}
+	})
+}
+
+func TestAllThatANewSSRCRepeatsOfAStillScreenIsPlayedOnce(t *testing.T) {
+	const cached = 1024
+	var o overlap
+	for ssrc := range uint32(2) {
+		for number := range cached + int(ssrc) {
+			f := Frame{Origin: Origin{SSRC: 1 + ssrc, Track: 1}, Keyframe: number == 0, Data: fmt.Append(nil, number)}
+			if want := ssrc == 1 && number < cached; o.repeats(&f) != want {
+				t.Fatalf("frame %d of SSRC %d: taken for a repeat: %v", number, f.SSRC, !want)
+			}
+		}
+	}
+}
+
 // FuzzReceive gives the client any datagram, and any payload from a worker that has the keys.
 func FuzzReceive(f *testing.F) {
 	f.Add(vp8(1, "Ka."))

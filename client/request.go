@@ -129,7 +129,11 @@ func (c *Client) answeredBy(e *signalpb.Event) *Request {
 	for _, r := range c.requests.undecided {
 		if r.Counter == e.Counter {
 			r.inFeed = true
-			c.signal.conn.noteAnswer(r.sentAt, clock())
+			now := clock()
+			c.signal.conn.noteAnswer(r.sentAt, now)
+			if r.sends == 1 { // Karn's rule: the answer to a repeated request may be for its first copy.
+				c.signal.boundRoundTrip(now - r.sentAt)
+			}
 			return r
 		}
 	}

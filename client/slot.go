@@ -139,7 +139,7 @@ type assembler struct {
 	nextPicture uint16
 	tag         media.Tag // of the last keyframe
 	jumped      bool      // no frame has been released since a jump in the indexes
-	padding     []uint64  // among H.264 or VP9, above the floor
+	padding     []uint64  // above the floor, in all codecs but VP8
 
 	waiting time.Duration // since when nothing could be released, or 0
 	broken  bool          // only a keyframe is likely to help
@@ -159,11 +159,12 @@ type partial struct {
 }
 
 type part struct {
-	index      uint64
-	start, end int
+	index       uint64
+	start, end  int
+	beginsLayer bool
 }
 
-func (f *partial) begun() bool { return f.head.First || f.head.Codec == signalpb.Codec_CODEC_H264 }
+func (f *partial) begun() bool { return f.head.First || isUnframed(f.head.Codec) }
 
 func (f *partial) complete() bool {
 	return f.begun() && f.hasLast && uint64(len(f.parts)) == f.last-f.head.Index+1
@@ -244,8 +245,8 @@ func (a *assembler) held() (indexes []uint64) {
 
 func (a *assembler) decodable(head *Packet) bool {
 	follows := head.PictureID == a.nextPicture
-	// H.264 has no picture ids, and by default neither has GStreamer's VP8.
-	if head.Codec == signalpb.Codec_CODEC_H264 || head.PictureID == 0 && a.frame.PictureID == 0 {
+	// By default GStreamer's VP8 and VP9 have no picture ids either.
+	if isUnframed(head.Codec) || head.PictureID == 0 && a.frame.PictureID == 0 {
 		follows = head.Index == a.floor
 	}
 	// The frames of VP9 that a worker leaves out keep their picture ids, but take no indexes.
@@ -284,12 +285,12 @@ func (a *assembler) add(p *Packet) *partial {
 	start := len(f.data)
 	switch {
 	case a.emit == nil:
-	case a.limit == 0 || p.Codec == signalpb.Codec_CODEC_H264:
+	case a.limit == 0 || isUnframed(p.Codec):
 		f.data = append(f.data, p.Payload...)
 	case p.First:
 		f.data = append(f.data, p.Payload[:min(len(p.Payload), a.limit)]...)
 	}
-	f.parts = append(f.parts, part{p.Index, start, len(f.data)})
+	f.parts = append(f.parts, part{p.Index, start, len(f.data), p.beginsLayer})
 	a.parts++
 	return f
 }
@@ -306,19 +307,21 @@ func (a *assembler) ready() (earliest *partial) {
 
 func (a *assembler) bytesOf(f *partial) []byte {
 	byIndex := func(a, b part) int { return cmp.Compare(a.index, b.index) }
-	h264 := f.head.Codec == signalpb.Codec_CODEC_H264
-	if !h264 && slices.IsSortedFunc(f.parts, byIndex) {
+	unframed := isUnframed(f.head.Codec)
+	if !unframed && slices.IsSortedFunc(f.parts, byIndex) {
+		f.data = appendSuperframeIndex(f.data, f.parts)
 		return f.data
 	}
 	slices.SortFunc(f.parts, byIndex)
 	a.joined = a.joined[:0]
-	if h264 {
-		a.joined = annexB(a.joined, f)
+	if unframed {
+		a.joined = depacketize(a.joined, f)
 		return a.joined
 	}
 	for _, p := range f.parts {
 		a.joined = append(a.joined, f.data[p.start:p.end]...)
 	}
+	a.joined = appendSuperframeIndex(a.joined, f.parts)
 	return a.joined
 }
 
@@ -338,7 +341,10 @@ func (a *assembler) release(head *Packet, last uint64, data []byte, now time.Dur
 }
 
 func (a *assembler) hand(head *Packet, data []byte) {
-	a.frame = Frame{Origin: head.Origin, Timestamp: head.Timestamp, Captured: head.Captured, Keyframe: head.Keyframe, PictureID: head.PictureID, Data: data}
+	a.frame = Frame{
+		Origin: head.Origin, Timestamp: head.Timestamp, Captured: head.Captured, Keyframe: head.Keyframe, PictureID: head.PictureID,
+		Temporal: head.temporal, LayerSync: head.layerSync, Data: data,
+	}
 	if a.emit != nil && (!head.Video || !a.overlap.repeats(&a.frame)) {
 		a.emit(&a.frame)
 	}

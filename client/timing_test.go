@@ -5,8 +5,9 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/pion/stun/v4"
 )
 
 func TestTimeoutsAreThoseOfTheProtocol(t *testing.T) {
@@ -53,25 +54,28 @@ func (r *rig) hearSomeSound() {
 	}
 }
 
-// answerAfter waits, and answers a check if one is open. It returns the time until the next, whose answer brings the next report.
-func (r *rig) answerAfter(wait time.Duration) (next time.Duration) {
-	time.Sleep(wait)
-	synctest.Wait()
-	var open bool
-	r.step(func(time.Duration) { open = len(r.transport.ice.outstanding) > 0 })
-	if open {
-		r.answerCheck(1)
-	}
-	r.step(func(now time.Duration) { next = r.transport.ice.checkAt - now })
+// wakeAfter plays a worker that stands still, drops what has queued, and answers the next check.
+// It returns the time until the one after that, whose answer brings the next report.
+func (r *rig) wakeAfter(pause time.Duration) (next time.Duration) {
+	untilCheck := func(now time.Duration) { next = r.transport.ice.checkAt - now }
+	time.Sleep(pause)
+	r.takeDatagrams(stun.IsMessage)
+	r.step(untilCheck)
+	time.Sleep(next)
+	r.answerCheck(1)
+	r.step(untilCheck)
 	return next
 }
 
 // A drain's successor drops the first report after its stall, so the media waits for the second.
 func TestAWorkerThatWakesSoonGetsASecondReport(t *testing.T) {
-	inCall(t, func(r *rig) {
-		r.hearSomeSound()
-		if next := r.answerAfter(1600 * time.Millisecond); next > silence {
-			r.t.Errorf("the second report follows after %v", next)
-		}
-	})
+	for routine := 10 * time.Millisecond; routine < 2500*time.Millisecond; routine += 70 * time.Millisecond {
+		inCall(t, func(r *rig) {
+			r.step(func(now time.Duration) { r.alarm.set(&r.transport.ice.checkAt, now+routine) })
+			r.hearSomeSound()
+			if next := r.wakeAfter(1600 * time.Millisecond); next > silence {
+				r.t.Errorf("with a routine check at %v, the second report follows after %v", routine, next)
+			}
+		})
+	}
 }

@@ -21,6 +21,8 @@ const (
 	vp8RTXType  = 97
 	vp9Type     = 98
 	vp9RTXType  = 99
+	av1Type     = 100
+	av1RTXType  = 101
 	h264Type    = 102
 	h264RTXType = 103
 	// Video goes in RED where parity covers it.
@@ -64,6 +66,8 @@ type transport struct {
 	notice notice
 	// confirmedStandby is the last that was confirmed under the present attachment.
 	confirmedStandby uint64
+	// announced is the highest transport-wide sequence number in any of its routes.
+	announced uint32
 
 	// failed are the addresses of a worker that was replaced after a crash, and may still send to this socket.
 	failed []netip.AddrPort
@@ -99,6 +103,9 @@ func (c *Client) newTransport(overTCP bool) *transport {
 	}
 	if c.cfg.VP9 {
 		t.description.Vp9PayloadType, t.description.Vp9RtxPayloadType = vp9Type, vp9RTXType
+	}
+	if c.cfg.AV1 {
+		t.description.Av1PayloadType, t.description.Av1RtxPayloadType = av1Type, av1RTXType
 	}
 	if c.cfg.H264 {
 		t.description.H264PayloadType, t.description.H264RtxPayloadType = h264Type, h264RTXType
@@ -176,6 +183,9 @@ func (t *transport) follow(epoch uint64, route *signalpb.Route, seamless bool, n
 	c.session.route = route
 	if route.Transport != t.id {
 		return // for one that this is replacing
+	}
+	if sequence := route.TransportSequence; sequence != 0 && (t.announced == 0 || int32(sequence-t.announced) > 0) {
+		t.announced = sequence
 	}
 	relayed := isRelayed(route)
 	switch {

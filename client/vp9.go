@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -80,7 +81,30 @@ func (r *receiver) describeVP9(p *Packet, marker bool) bool {
 	if err != nil || len(payload) == 0 {
 		return false
 	}
-	p.First, p.Last = r.vp9.B && r.vp9.SID == 0, marker
+	p.First, p.Last = r.vp9.B && (r.vp9.SID == 0 || !r.vp9.D), marker
 	p.Keyframe, p.PictureID, p.Payload = p.First && !r.vp9.P, r.vp9.PictureID, payload
+	p.temporal, p.layerSync, p.beginsLayer = r.vp9.TID, r.vp9.U, r.vp9.B
 	return true
+}
+
+// appendSuperframeIndex adds what must follow a picture whose parts are in order, so that a decoder
+// finds each spatial layer (VP9 Bitstream Specification, annex B). A picture of one layer needs none.
+func appendSuperframeIndex(picture []byte, parts []part) []byte {
+	const mostLayers, fourByteSizes = 8, 0xd8
+	sizes := make([]uint32, 0, mostLayers)
+	for i, p := range parts {
+		if i == 0 || p.beginsLayer {
+			sizes = append(sizes, 0)
+		}
+		sizes[len(sizes)-1] += uint32(p.end - p.start)
+	}
+	if len(sizes) < 2 || len(sizes) > mostLayers {
+		return picture
+	}
+	marker := fourByteSizes | byte(len(sizes)-1)
+	picture = append(picture, marker)
+	for _, size := range sizes {
+		picture = binary.LittleEndian.AppendUint32(picture, size)
+	}
+	return append(picture, marker)
 }

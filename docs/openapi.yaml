@@ -2473,6 +2473,9 @@ components:
         participant:
           format: int64
           type: integer
+        scalable:
+          description: The first layer's stream is the only one. In VP9 it carries the others too, as spatial layers. It needs room version 6.
+          type: boolean
         source:
           enum:
             - SOURCE_UNSPECIFIED

@@ -2,7 +2,7 @@
 
 One file for each design decision: the problem, the options with their numbers, and what failed.
 [bugs/](bugs) has one for each bug: who found it, its cause, its fix and what that cost. [One entry](bugs/890-open-bugs-and-their-tests.md) lists the open ones with their tests.
-These are records of their day. [docs/](../docs) describes the product as it is.
+These are records of their day. A commit that is marked † was rebased after it was measured, so the history does not have that hash. [docs/](../docs) describes the product as it is.
 
 ## Twenty to read first
 
@@ -44,8 +44,8 @@ These are the decisions that the rest builds on, in the order in which to read t
 - [Decisions that hold](decisions.md)
 - [A room that cannot fill its log](room-budget.md)
 - [Room versions: when a new build may write new entries](versions.md)
-- [One committed cluster version](cluster-version.md)
-- [Final answers](final-answers.md)
+- [One committed cluster version](cluster-version.md), and [version 5](version-5.md)
+- [Final answers](final-answers.md), and [what an admin call is for](what-a-call-is-for.md)
 - [Replays after a crash](replays.md)
 - [Stopping an owner that cannot hear the store](zombies.md)
 - [Trusting no publisher's clock](timestamps.md)
@@ -63,13 +63,16 @@ These are the decisions that the rest builds on, in the order in which to read t
 - [What placement must remember, and what servers must be told](standing.md)
 - [What a takeover waits for](takeover.md)
 - [Keyframes, and the publisher's throttle](keyframes.md)
+- [Rolling slots ahead of a crash](rolling-ahead.md)
 - [Standbys](standbys.md), [choosing them](choosing-standbys.md), [detours](detours.md), [routes in the media](routes-in-the-media.md), and [what is left to do after the claim](after-the-claim.md)
 - [Parity for distant people, and for the first keyframe after a crash](parity.md)
 - [Fetching what went to a failed worker](fetching.md)
 - [Five ways to resume video on lossy links, and where each millisecond of a crash goes](viewers-in-doubt.md)
 - [Where a crash's time goes at full size, what each change gained, and what standbys cost](crash-milliseconds.md)
+- [What the slowest 1% meet after a crash, and what was done for them](slowest-percent.md)
 - [A worker that only its clients have lost](lost-by-its-clients.md)
 - [Where an upgrade's gaps come from](upgrade-gaps.md)
+- [Where the main job's time goes, on separate machines](where-the-time-goes.md)
 - [The lossless drain](drain.md)
 - [Drains and changes, at the size of the fleet](drain-at-scale.md)
 - [Resuming a call, and the epoch gate](resume.md)
@@ -87,6 +90,7 @@ These are the decisions that the rest builds on, in the order in which to read t
 - [Disks from both sides of a restore](store-branches.md)
 - [A node proves its disk after a crash](store-marks.md)
 - [Waits that follow the round trip](regions.md)
+- [When a leader is lost with a worker, or is starved](leader-and-worker.md)
 - [Owners hand their rooms back after a loss](roll-call.md)
 - [The list of shards, committed in every shard](shard-list.md)
 - [A command gives each shard its place](shard-place.md)
@@ -137,11 +141,12 @@ These are the decisions that the rest builds on, in the order in which to read t
 - [Joins in a rush](rushes.md)
 - [A stall must not become a jam](jams.md)
 - [Links on demand, with a few witnesses for each worker](witnesses.md)
-- [Cells](cells.md), [requests on a shared grid](request-grid.md), and [one whole cell on one machine](one-cell.md)
+- [Cells](cells.md), [requests on a shared grid](request-grid.md), [one whole cell on one machine](one-cell.md), and [planted gaps](planted-gaps.md)
 - [Room for three times the busiest hour](three-times.md)
 - [Who loses what when a loop falls behind](shedding.md)
 - [Sharing a link among rooms](links.md)
 - [What a room may put on a gateway's link](room-links.md)
+- [What a join costs, and why the DTLS handshake is our own](join-cost.md)
 - [What a session costs a worker](worker-cost.md)
 - [What a session costs in packets, and in the generator](client-packets.md)
 
@@ -150,7 +155,7 @@ These are the decisions that the rest builds on, in the order in which to read t
 - [The cost of a forwarded packet](data-plane.md)
 - [The media plane as a package](media-plane.md)
 - [Taking the codecs out of the forwarder](codec-formats.md)
-- [VP9, AV1 and thumbnails](codecs.md)
+- [VP9, AV1 and thumbnails](codecs.md), [for recorders, WHIP and WHEP](recorded-codecs.md), and [what a whole meeting costs in bytes](bytes.md)
 - [How near a packet's cost is to its roofline](packet-cost.md)
 - [All of a worker's cores, through one port](all-cores.md)
 - [One viewer's change of layer](layer-changes.md)
@@ -164,7 +169,7 @@ These are the decisions that the rest builds on, in the order in which to read t
 - [The relay](relay.md)
 - [WHIP and WHEP](whip.md)
 - [LiveKit's clients](livekit.md), and [its room service and webhooks](livekit-server.md)
-- [A LiveKit client's call moves between gateways](moving-calls.md), [acknowledging only what has committed](acknowledging-commits.md), [simulated phones](simulated-phones.md), and [what an ordinary app expects](livekit-features.md)
+- [A LiveKit client's call moves between gateways](moving-calls.md), [acknowledging only what has committed](acknowledging-commits.md), [new keys within a call](renewed-keys.md), [simulated phones](simulated-phones.md), [their scalable VP9](scalable-vp9.md), and [what an ordinary app expects](livekit-features.md)
 - [Frozen relays and gateways](frozen-processes.md)
 - [The browser SDK](browser.md)
 - [Keeping a gateway, and finding another](client-signalling.md)
@@ -196,10 +201,13 @@ These are the decisions that the rest builds on, in the order in which to read t
 - [Simulated clients that send like browsers](simulated-browsers.md)
 - [A cheaper generator](generator-cost.md)
 - [Mutants that survive renames](mutants.md)
+- [Checking billing, routes, scalable VP9 and the new handshake from outside](outside-check-of-billing-and-codecs.md)
 - [Trying to break the fixes of bugs 600 to 616](outside-check.md)
 - [Checking new shards, cheap links, recording and LiveKit's clients from outside](outside-check-of-growth.md)
 - [Checking the first stages of version 6 from outside](outside-check-of-version-6.md)
 - [Checking agents, cells, parity and the last fixes from outside](outside-check-of-agents-and-cells.md)
+- [Every promise of version 6, what checks it, and what was tried by hand](outside-check-of-every-promise.md)
+- [Reading the code against S3 and the payload formats](specifications.md)
 - [Keeping the probes in step](probes.md)
 - [The order of the tests, and their queue](test-stages.md)
 - [Telling the machine's gaps from lantern's](fair-verdict.md)

@@ -26,8 +26,9 @@ An empty note moves the mark past copies and refused packets. Her feed brings ma
 Lossy chunks are acknowledged at once, so the client may be beyond the mark. But the chunk that begins the marked SSN has nothing reliable before it, and one such chunk places the successor exactly.
 A planned handover goes the same way, and only adds the chunks in hand, to spare her a timeout. So the list of inherited packets, the wait for packets without numbers, and the three guesses are gone.
 
-**One guess is left.** A predecessor may have reported lossy chunks beyond a gap, and the client will neither repeat nor skip those. If only lossy ones follow, the successor gives the gap up after 128 reports and 5 s,
+**Two guesses are left.** A predecessor may have reported lossy chunks beyond a gap, and the client will neither repeat nor skip those. If only lossy ones follow, the successor gives the gap up after 128 reports and 5 s,
 and only if it lies before the first lossy chunk that came here. If the next SSN then shows a loss, or a gap holds reliable chunks up for two minutes, she must join again. Logging lossy chunks too would be exact, but would cost commits at every loss.
+The other is that a chunk which the client [keeps repeating](bugs/3140-a-large-lossy-packet-stalled-a-successor.md) is its oldest.
 
 No chunk waits for more than two minutes, or [Firefox would end her call](bugs/2663-a-long-outage-ended-firefoxs-call.md).
 

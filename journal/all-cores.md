@@ -155,10 +155,10 @@ Standbys and the new placement came between b6703136 and bae132d9, and fetched m
 | bae132d9 | 647 | 402 | 633 | 142 | 171, 1,293 (bug 641) | 205 |
 | 6ffa5680 | Three void | Three void | Two void; 973 | Two void; 152 | Two void; 145, 772 | Two void; 246 |
 | aa9f76aa | 417; 475; 443 | 858; 391; 385 | 504; 526; 571 | 171, failed; 141; 140 | 145, 400; 143, 376; 144, 364 | 214; 247; 207 |
-| 84afafbb | | | 486 | 148; 149 | 160, 341 | 218 |
-| a3f63ca3 | 860, under `perf` | | | | | |
-| 1b3e54fc | | | 475; 504; 471 | 143; 138; 138 | 102, 321; 109, 308; 132, 287 | |
-| 4fbca51e | | | | | | 208; 251; 264 |
+| 84afafbb† | | | 486 | 148; 149 | 160, 341 | 218 |
+| a3f63ca3† | 860, under `perf` | | | | | |
+| 1b3e54fc† | | | 475; 504; 471 | 143; 138; 138 | 102, 321; 109, 308; 132, 287 | |
+| 4fbca51e† | | | | | | 208; 251; 264 |
 
 The void run of b6703136 was the generator's: with nobody shed, its loops were too few, and it now makes half as many again.
 In the 14 void runs of 6ffa5680 the host withheld 28 to 56% of the CPU, and the generator ran 1 to 45 s late. Gaps were of the same order. Ten of those runs also counted `wrong_media`.

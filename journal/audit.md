@@ -171,6 +171,31 @@ Three things changed in the run itself. On loopback all nodes now share 127.0.0.
 
 The audit also takes the simulator's controls. A core's standstill makes a missed limit doubtful, as the clients' own lag did already. Unlike the simulator, the audit never passes on such a discount: the run is void.
 
-**The crowds remain two.** They have in common only a person who joins and a camera that sends, which is about 360 of the audit's 1,770 lines. The rest is scripted meetings, failing lines, the app's server and the tapes, which the simulator has no use for.
-To share those 360, the simulator's people would need mutes, private messages, moderators, vanishings and stragglers, and a hook at each place where they report to its checker. Their frames would also come from that checker's package, so the two judges would share a payload, and with it a blind spot.
-We judged that to add as much code as it removes, and did not build it. A client for another protocol is written once, as a package that both crowds drive.
+### Why the crowds remain two
+
+They have in common only a person who joins and a camera that sends, which is 380 of the audit's 2,150 lines. The rest is scripted meetings, failing lines, the app's server and the tapes, which the simulator has no use for.
+What can be shared is a client that knows no judge, and that is shared: the Go client, and `sim/phone` for LiveKit's protocol.
+
+The simulator's crowd is not such a client. It is half of its checker: 21 of its 27 files call that, in 111 places. To carry thousands of people on a core, it does these things:
+
+| The simulator's people | So an audit of them would |
+| --- | --- |
+| Have the checker decrypt each datagram, and hand the client the plain text (`Trace.Opened`) | Trust the other judge's SRTP for all that the application gets |
+| Keep only the first bytes of a frame (`Trace.FrameBytes`) | Never see a whole frame from the library |
+| Send payloads that the checker makes | Share that judge's idea of what is intact |
+
+We planted one defect to see whether that matters: the Go client joined a frame's packets in the order of their arrival. The simulator played 8 people in HD behind 2% loss, and said that every promise held. The audit, with 8 people in HD, had 399 findings of `media`.
+With its small frames the audit missed it too, in 7 s. So two cameras of the distant call now send frames of three packets, and the short audit catches it.
+
+Each of the three could be switched off for the audit. What would then be left to share is the 380 lines, behind an interface for those 111 calls.
+
+## What the short audit could not meet
+
+The full audit takes 13 minutes, so CI plays a short one. That had no loss of every gateway, and so no route in the media. Bug 2920, a route with timestamp 0, got through. Neither audit had DTX, and both had parity only for a lossy viewer's first keyframe after a crash.
+
+One more room now has four people in VP9. Two are 160 ms away and have packets held up, and two talk and rest by turns. We added a room, and left the others alone, since a distant stream needs a looser limit: the audit itself holds its packets for up to 600 ms.
+`TestEveryKindOfPacketKeepsThePromises` fails on 614bbe3f with six findings of `P5 clocks`. It also fails if a tally of any kind of packet is 0, so the next change of the protocol cannot pass unseen.
+
+- **A wrong timestamp steps back for only half of the day,** since the room's clock wraps in 25 hours. The judge now also refuses a leap of more than the audit has lasted.
+- **The first excuse for dead gateways was too wide.** It counted every recovery from their return. A model that had not written it pointed out that people with a standby need no gateway, and that a single crash needs no route from the media. The play now crashes twice.
+- **A hole in a drain was reported for four people who had just left.** The talker's packets came half a second late, and filled the same hole for all who stayed. Unlike [the excuses that we withdrew](#the-excuses-are-withdrawn), the new one needs that evidence from another person's record.

@@ -45,4 +45,19 @@ A backup now names each log, and only that same log keeps its own removals. No t
 
 ## Cost
 
-On a busy machine, a million rooms took 30 s to back up and 17 s to restore. The backup reads one page of 64 KiB at a time, at the store's lowest priority, and nothing was tried to speed it up. It replays every log to find removals, which was not timed at 40,000 rooms.
+A million rooms with 100 bytes of metadata are about 150 MB. These are all the runs of `BenchmarkBackupOfAMillionRooms` on four shared cores, which ran the command, a gateway and three nodes.
+
+| Build | Backup, s | Restore, s |
+| --- | --- | --- |
+| JSON, and the standard gzip in turn with each read | 40.8 | 24.2 |
+| Protobuf, and a quicker gzip beside the reads | 14.3, 13.7 | 20.3, 19.2 |
+| Also six calls of 64 KiB at a time, in place of eight of 20 | 13.8 | 14.5 |
+| The disk alone, with a sync, for one copy and for three | 0.18 | 0.55 |
+| The file's checksum alone, for one pass and for two | 0.05 | 0.1 |
+
+The first build had taken 30 and 17 s on 32 cores. We did not time the three changes of the second row apart.
+
+**Neither the disk nor the checksum is the limit.** A backup is read at the store's lowest priority, 16 MB/s, which takes 9.4 s. That budget keeps acknowledgements from queueing on a thin link, so it stays. The rest is the commit that each page's answer waits for.
+
+A restore is 26 times its disks' time. With calls of 20 KiB the command used 0.7 cores, the leader 0.55, the gateway 0.5 and each follower 0.1, so it mostly waits for its few calls in flight. The leader spends about 3.5 µs on a room, in the loop that commits all changes.
+More calls at once would hold that loop for longer than the present 8 ms, while people are joining again after the loss. What a restore does to their acknowledgements was not timed, and neither was reading the removals of 40,000 logs.

@@ -64,7 +64,7 @@ by the next, more real, test.
 
 - The meter skipped reordered packets, and weighed a 1,700 kbit/s layer at 730.
 - Rising after each probe bought a keyframe for each step, and tiles went up and down in turn. The budget
-  now waits for the end of a run of probes.
+  now waits for the end of a run of probes, [unless a tile is paused](bugs/2960-tiles-stayed-paused-after-a-jam.md).
 - Taking the higher of two noisy measurements ratcheted the estimate, and moved a tile 9 to 13 s after
   the fall in 4 of 80 runs. A probe must now show 15% more to count.
 - A higher layer at half its frame rate looked like a useful middle step. But its keyframes are no

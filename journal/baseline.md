@@ -34,21 +34,21 @@ Both exited 0 every time, and `drain` delivered every packet.
   passed between loops, and a patient viewer's used it up before an urgent one's.
 - The miss in run 1 was a room's new loop starting with no cached keyframe. The next commit cured it.
 
-## Beside commit 658def15
+## Beside commit 658def15†
 
-The baseline and 658def15 took three turns each at `scenarios/crash-storm.yaml`, which is the same file in both, on 32 cores. Each ran under its own simulator, so **the simulators and their clients differ.** We did not try the baseline's servers under the newer one.
+The baseline and 658def15† took three turns each at `scenarios/crash-storm.yaml`, which is the same file in both, on 32 cores. Each ran under its own simulator, so **the simulators and their clients differ.** We did not try the baseline's servers under the newer one.
 **The host starved the machine, and all six runs were void,** so they compare nothing. They were not repeated.
 
 | Build, in the order played | CPU-seconds withheld, in a run of | Stolen | The generator's lag, p99 | Gap p99 | What broke |
 | --- | --- | --- | --- | --- | --- |
 | 48e3c00 | 1,068 in 77 s | | 1,442 | 45,482 | 3,722 `bystander_hit`, 3 `needless_move`, `slow_recovery` and more |
-| 658def15 | 367 in 31 s | 36% | 120 | 314 | 828 `bystander_hit`, 784 `unexplained_gap`, 3 `slow_first_picture`, 21,810 `refused_with_quorum` |
+| 658def15† | 367 in 31 s | 36% | 120 | 314 | 828 `bystander_hit`, 784 `unexplained_gap`, 3 `slow_first_picture`, 21,810 `refused_with_quorum` |
 | 48e3c00 | 1,019 in 88 s | | 950 | 30,802 | 3,993 `bystander_hit`, 2 `needless_move`, `slow_recovery` and more |
-| 658def15 | 439 in 32 s | 41% | 310 | 1,933 | 2,495 `bystander_hit`, 3,944 `unexplained_gap`, 206 `slow_first_picture`, 22,057 `refused_with_quorum` |
+| 658def15† | 439 in 32 s | 41% | 310 | 1,933 | 2,495 `bystander_hit`, 3,944 `unexplained_gap`, 206 `slow_first_picture`, 22,057 `refused_with_quorum` |
 | 48e3c00 | 687 in 72 s | | 423 | 10,781 | 3,994 `bystander_hit`, 1 `needless_move`, `slow_recovery` and more |
-| 658def15 | 259 in 31 s | 26% | 79 | 475 | 40 `bystander_hit`, 12,610 `refused_with_quorum` |
+| 658def15† | 259 in 31 s | 26% | 79 | 475 | 40 `bystander_hit`, 12,610 `refused_with_quorum` |
 
 Only the end of the baseline's output was kept, and it prints no stolen share. The newer build refused joins as too busy, so it carried only 3,696, 4,015 and 4,731 of the 6,000 people.
 
-On a quiet machine just before, [658def15 had a gap p99 of 150, 145 and 137](crash-milliseconds.md#the-final-figures), and 76,000 to 80,000 packets for each CPU-second.
+On a quiet machine just before, [658def15† had a gap p99 of 150, 145 and 137](crash-milliseconds.md#the-final-figures), and 76,000 to 80,000 packets for each CPU-second.
 The baseline's 337, 217 and 204 above are from another machine, day and simulator, so the difference is only a hint.

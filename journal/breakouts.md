@@ -34,8 +34,8 @@ A move of 1,500 was the slowest of these features. Each mover was first told of 
 
 | | Run 1 | Run 2 | Run 3 |
 | --- | --- | --- | --- |
-| Before (679adafa) | 1,457 and 1,284, with 10% stolen | 4,271 and 2,665, with 41% | 1,665 and 2,937, with 26% |
-| After (92d21f78's change) | 1,045 and 978, with 8% | 860 and 805, with 4% | 3,477 and 1,473, with 41% |
+| Before (679adafa†) | 1,457 and 1,284, with 10% stolen | 4,271 and 2,665, with 41% | 1,665 and 2,937, with 26% |
+| After (92d21f78†'s change) | 1,045 and 978, with 8% | 860 and 805, with 4% | 3,477 and 1,473, with 41% |
 
 What is left is 1,500 joins and handshakes. `lantern rooms move` took 49 to 157 ms at every size.
 In an encrypted call of two on three cores, a picture from the new room was on the screen 236 to 279 ms after `room.move` in Chromium, and 257 to 393 ms after it in Firefox, over five moves.

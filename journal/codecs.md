@@ -14,7 +14,7 @@ The forwarder already had *runs*, for a layer whose numbering breaks. A newer pa
 
 **Who counts.** The first design counted a track's subscribers, and kept a hold of 20 s in the owner. A model that reviewed it found two faults. A successor would not know of the hold, and would change the codec in the middle of a takeover.
 And a player or a recorder follows the talker, so each new talker would begin with a second of black. Now everybody who may watch counts from her join, which is before her media is up. That set follows from the room's state, so the owner keeps nothing, and the hold is the publisher's.
-The price is that one old client keeps a whole room in VP8. A WHEP player always does, since MediaMTX and its like cannot follow a change of codec. So does the recorder, whose files have one codec for each track.
+The price is that one old client keeps a whole room in VP8. At first every WHEP player and recorder did too, which [has since changed](recorded-codecs.md).
 
 **Resuming.** VP9 has picture ids, so it resumes after a crash by the same logged offsets as VP8. A VP9 frame names its references by those ids, so frames that a slot leaves out keep their gaps, where VP8's are closed.
 Chromium numbers its pictures straight on through a change of codec, so a packet's tag also tells the codec. Otherwise a crash just after a change could feed VP8 to a VP9 decoder.
@@ -49,4 +49,4 @@ One run each of `sdk/js/test/bytes.measure.ts`: kbit/s with all headers, and lum
 
 The first rates fell by a fixed share at each doubling of the width. That left 360p 0.4 dB worse and 180p 1.1 dB better, so each size now has its own share. The two smallest pictures have a lower PSNR at their own size, and were not scored at the tile's.
 
-**Not built.** Tracks from LiveKit's clients and WHIP are still VP8 or H.264. Safari plays VP9 if it says so, but sends VP8, since nobody has run its VP9 simulcast.
+**Not built.** LiveKit's clients send [VP9](scalable-vp9.md), but no AV1. Safari plays VP9 if it says so, but sends VP8, since nobody has run its VP9 simulcast.

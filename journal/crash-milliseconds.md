@@ -14,14 +14,14 @@ Times are in ms, and "a / b" is the gap's p50 / p99. Unless more are listed, **a
 
 | Change | Scenario | Without | With |
 | --- | --- | --- | --- |
-| Recovering rooms get their full share while no other room has video waiting (c4cb390e) | `crash-storm` | 167 / 216 | 113 / 168 |
+| Recovering rooms get their full share while no other room has video waiting (c4cb390e†) | `crash-storm` | 167 / 216 | 113 / 168 |
 | They then share one round's packets, in place of eight shares each | `crash-storm`; `silent-storm`, on a slower host | 139 / 249; 193 / 280 | 117 / 196; 178 / 243 |
-| Memory is kept ready for the video (9a21108e) | `real-storm`, on memory that the machine had never used | 314 / 618; 269 / 440 | 285 / 407; 281 / 401 |
-| The verdict comes after a true 70 ms (cef9aa3a) | From a pause until the verdict, on quiet hosts | 82 to 84 | 62 to 73 |
-| A viewer takes another layer's keyframe while her own is unfinished (b83cc842) | 26 pauses of 200 people, on four cores | 238 / 399 | 238 / 372 |
-| A room's first turn goes ahead of other recovering rooms' second (703e64b9) | `silent-storm`; `crash-storm` | 205 / 344; 106 / 167 | 191 / 254; 117 / 195 |
-| *Removed:* publishers are nominated before viewers (55771047, 48669ff0) | `crash-storm` | 110 / 167 | 113 / 168 |
-| *The simulator's:* most cameras key one layer at a time (12f1ef30) | `real-storm`, on an earlier build | 281 / 421 | 244 / 452 |
+| Memory is kept ready for the video (9a21108e†) | `real-storm`, on memory that the machine had never used | 314 / 618; 269 / 440 | 285 / 407; 281 / 401 |
+| The verdict comes after a true 70 ms (cef9aa3a†) | From a pause until the verdict, on quiet hosts | 82 to 84 | 62 to 73 |
+| A viewer takes another layer's keyframe while her own is unfinished (b83cc842†) | 26 pauses of 200 people, on four cores | 238 / 399 | 238 / 372 |
+| A room's first turn goes ahead of other recovering rooms' second (703e64b9†) | `silent-storm`; `crash-storm` | 205 / 344; 106 / 167 | 191 / 254; 117 / 195 |
+| *Removed:* publishers are nominated before viewers (55771047, 48669ff0†) | `crash-storm` | 110 / 167 | 113 / 168 |
+| *The simulator's:* most cameras key one layer at a time (12f1ef30†) | `real-storm`, on an earlier build | 281 / 421 | 244 / 452 |
 
 **The share was why standbys gained nothing.** A recovering partition weighs an eighth, to protect bystanders. So a room of 13 sent 16 packets a turn, even with loops to spare, and its viewers each needed some six fetched frames.
 Its median resumed tile came back at 111 ms, and now at 62. Dropping the discount altogether made a bystander's keyframe take 125 ms in `TestATakeoverOfManyRoomsHoldsUpNoBystander`, so it still applies while any bystander is behind.
@@ -40,7 +40,7 @@ The simulator's encoder dated from before the SDK [asked for keyframes by layer]
 
 - In 16 changes of layer, only the layer that was asked for had a keyframe. Two layers had theirs 0 to 280 ms apart, so each has its own throttle.
 - The smallest layer leaves first. In the older recordings of both browsers the largest does, and its keyframe fills the pacer's first burst, so that the others wait 44 ms.
-- A page can force a keyframe on some layers only. The SDK forced all of them after a crash, also those that had just answered the successor. It now forces only those that are throttled (81ecbbeb). That was not timed in a browser.
+- A page can force a keyframe on some layers only. The SDK forced all of them after a crash, also those that had just answered the successor. It now forces only those that are throttled (81ecbbeb†). That was not timed in a browser.
 
 One simulated camera in five still encodes as Firefox does, so that every scenario has the harder case. The frames' sizes were not recorded again.
 
@@ -119,35 +119,35 @@ Their checks take [1.1 kbit/s in Chromium and 0.2 in Firefox](standbys.md#what-i
 
 ## The final figures
 
-Commit 658def15 and the last release, c2244db, took three turns each under 658def15's simulator (`lantern sim --servers`), with no warm-up. Each HD scenario had a fresh machine of 32 AMD EPYC cores, and the two light ones shared a third.
+Commit 658def15† and the last release, c2244db, took three turns each under 658def15†'s simulator (`lantern sim --servers`), with no warm-up. Each HD scenario had a fresh machine of 32 AMD EPYC cores, and the two light ones shared a third.
 Every run is listed, each scenario's in the order played, and none was repeated. "Withheld" is the CPU-seconds for which the machine waited for its host, and covers both light scenarios of a turn. Packets are thousands for each CPU-second.
 
 | Scenario | Build | Stolen; withheld | People hit | Gap | Audio p99 | Speech lost by those hit | Bystanders' p99 | Packets | Verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | `real-storm` | c2244db | 2%; 34 | 2,214 | 451 / 10,387 | 432 | 330 / 400 | 227 | 86 | Failed: 452 `unexplained_gap`, 202 `slow_first_picture`, `slow_recovery`; 6,902 tile-seconds paused |
-| | 658def15 | 0%; 1 | 2,121 | 265 / 387 | 231 | 97 / 159 | 238 | 91 | Passed |
+| | 658def15† | 0%; 1 | 2,121 | 265 / 387 | 231 | 97 / 159 | 238 | 91 | Passed |
 | | c2244db | 0%; 1 | 2,078 | 411 / 559 | 402 | 286 / 358 | 241 | 96 | Passed |
-| | 658def15 | 0%; 1 | 2,160 | 270 / 383 | 214 | 87 / 150 | 241 | 91 | Passed |
+| | 658def15† | 0%; 1 | 2,160 | 270 / 383 | 214 | 87 / 150 | 241 | 91 | Passed |
 | | c2244db | 0%; 0 | 2,157 | 411 / 549 | 410 | 312 / 365 | 223 | 101 | Failed: 421 `unexplained_gap`, 7 `slow_first_picture`; 2,385 tile-seconds paused |
-| | 658def15 | 0%; 0 | 2,043 | 252 / 379 | 219 | 81 / 151 | 224 | 93 | Passed |
+| | 658def15† | 0%; 0 | 2,043 | 252 / 379 | 219 | 81 / 151 | 224 | 93 | Passed |
 | `real-kill` | c2244db | 0%; 6 | 2,265 | 381 / 10,289 | 350 | 238 / 309 | 254 | 91 | Failed: 381 `unexplained_gap`, 88 `slow_first_picture`, `slow_recovery`; 5,860 tile-seconds paused |
-| | 658def15 | 0%; 1 | 2,128 | 213 / 334 | 170 | 44 / 100 | 219 | 89 | Passed |
+| | 658def15† | 0%; 1 | 2,128 | 213 / 334 | 170 | 44 / 100 | 219 | 89 | Passed |
 | | c2244db | 0%; 0 | 2,220 | 370 / 512 | 349 | 251 / 310 | 226 | 103 | Passed |
-| | 658def15 | 0%; 0 | 2,263 | 213 / 333 | 163 | 42 / 91 | 256 | 97 | Passed |
+| | 658def15† | 0%; 0 | 2,263 | 213 / 333 | 163 | 42 / 91 | 256 | 97 | Passed |
 | | c2244db | 0%; 0 | 2,134 | 367 / 497 | 343 | 223 / 294 | 233 | 107 | Passed |
-| | 658def15 | 0%; 0 | 2,146 | 204 / 324 | 172 | 48 / 113 | 233 | 99 | Passed |
+| | 658def15† | 0%; 0 | 2,146 | 204 / 324 | 172 | 48 / 113 | 233 | 99 | Passed |
 | `silent-storm` | c2244db | 8%; 101 | 2,428 | 305 / 9,830 | 379 | 200 / 321 | 29,753 | 80 | Failed: 1,048 `unexplained_gap`, 533 `bystander_hit`, 231 `call_dropped`, 66 `slow_first_picture`, `slow_recovery`; 23,277 tile-seconds paused |
-| | 658def15 | 0%; 4 | 2,120 | 166 / 233 | 176 | 60 / 120 | 96 | 75 | Passed |
+| | 658def15† | 0%; 4 | 2,120 | 166 / 233 | 176 | 60 / 120 | 96 | 75 | Passed |
 | | c2244db | 0%; 5 | 2,139 | 181 / 233 | 188 | 120 / 160 | 75 | 85 | Passed |
-| | 658def15 | 0%; 1 | 2,155 | 159 / 206 | 163 | 60 / 100 | 84 | 77 | Passed |
+| | 658def15† | 0%; 1 | 2,155 | 159 / 206 | 163 | 60 / 100 | 84 | 77 | Passed |
 | | c2244db | 0%; 0 | 2,027 | 182 / 253 | 184 | 120 / 159 | 77 | 87 | Passed |
-| | 658def15 | 0%; 0 | 2,124 | 168 / 215 | 181 | 80 / 120 | 73 | 78 | Passed |
+| | 658def15† | 0%; 0 | 2,124 | 168 / 215 | 181 | 80 / 120 | 73 | 78 | Passed |
 | `crash-storm` | c2244db | 0% | 2,134 | 133 / 198 | 140 | 60 / 120 | 159 | 85 | Failed: 1 `bystander_hit` |
-| | 658def15 | 0% | 2,017 | 103 / 150 | 114 | 20 / 80 | 85 | 76 | Passed |
+| | 658def15† | 0% | 2,017 | 103 / 150 | 114 | 20 / 80 | 85 | 76 | Passed |
 | | c2244db | 0% | 2,116 | 111 / 186 | 144 | 60 / 100 | 82 | 84 | Passed |
-| | 658def15 | 0% | 2,154 | 107 / 145 | 102 | 40 / 60 | 73 | 78 | Passed |
+| | 658def15† | 0% | 2,154 | 107 / 145 | 102 | 40 / 60 | 73 | 78 | Passed |
 | | c2244db | 0% | 2,163 | 109 / 144 | 115 | 40 / 80 | 79 | 88 | Passed |
-| | 658def15 | 0% | 2,039 | 94 / 137 | 100 | 20 / 60 | 71 | 80 | Passed |
+| | 658def15† | 0% | 2,039 | 94 / 137 | 100 | 20 / 60 | 71 | 80 | Passed |
 
 **Every target is missed, audio's too.** They were 210 / 320 with 200 for audio in `real-storm`, 140 / 260 with 135 in `real-kill`, and a p99 of 150 in `silent-storm` and 90 in `crash-storm`.
 By the medians, the p99 is 0.69, 0.65, 0.85 and 0.78 of the release's. The first two gains are far larger than the spread of the runs. In the light scenarios the builds' ranges meet, so those two are not proven.
@@ -159,7 +159,7 @@ Speech lost in the other HD scenarios was last noted on aa9f76aa. Its median was
 
 ## Many faults, on a starved machine
 
-Commit 658def15 played `scenarios/bench/recovery-real.yaml` three times on 32 cores. There was no time for the release's turns. **The host starved the machine, and all three runs were void and broke promises.** They were not repeated,
+Commit 658def15† played `scenarios/bench/recovery-real.yaml` three times on 32 cores. There was no time for the release's turns. **The host starved the machine, and all three runs were void and broke promises.** They were not repeated,
 so there is still no valid figure over 20 faults of each kind with HD media.
 
 | Stolen; withheld | The generator's lag, p99 | Pauses | Isolations | Kills | What broke |

@@ -5,15 +5,15 @@ The manual gave these until it was cut to current figures. Most name commits tha
 ## With HD media
 
 In `real-storm` a worker freezes, and in `real-kill` it is killed. It carries about 2,100 of 6,000 people, whose simulated browsers send 720p simulcast from 80 ms away, with 0.2% loss. A quarter of the others have media too.
-Commit 658def15 and an earlier release, c2244db, took three turns each under the former's simulator, on an otherwise idle machine that also ran the clients. Each cell lists the three runs.
+Commit 658def15† and an earlier release, c2244db, took three turns each under the former's simulator, on an otherwise idle machine that also ran the clients. Each cell lists the three runs.
 To repeat one, run `lantern sim scenarios/real-storm.yaml` on 32 cores.
 
 | Scenario | Build | Gap p50 | Gap p99 | Audio gap p99 | Speech lost p50 | Verdicts |
 | --- | --- | --- | --- | --- | --- | --- |
-| `real-storm` | 658def15 | **265, 270, 252** | **387, 383, 379** | **231, 214, 219** | 97, 87, 81 | Three passes |
+| `real-storm` | 658def15† | **265, 270, 252** | **387, 383, 379** | **231, 214, 219** | 97, 87, 81 | Three passes |
 | | Target | 210 | 320 | 200 | | |
 | | c2244db | 451, 411, 411 | 10,387, 559, 549 | 432, 402, 410 | 330, 286, 312 | Failed with 2% of the CPU stolen, passed, failed |
-| `real-kill` | 658def15 | **213, 213, 204** | **334, 333, 324** | **170, 163, 172** | 44, 42, 48 | Three passes |
+| `real-kill` | 658def15† | **213, 213, 204** | **334, 333, 324** | **170, 163, 172** | 44, 42, 48 | Three passes |
 | | Target | 140 | 260 | 135 | | |
 | | c2244db | 381, 370, 367 | 10,289, 512, 497 | 350, 349, 343 | 238, 251, 223 | Failed, passed, passed |
 
@@ -21,7 +21,7 @@ To repeat one, run `lantern sim scenarios/real-storm.yaml` on 32 cores.
 People whom the fault does not hit have a gap p99 of 220 to 260. The failed runs of c2244db had paused tiles, which count as gaps.
 The journal has [each step](crash-milliseconds.md#what-is-left) and [more of each run](crash-milliseconds.md#the-final-figures).
 
-The other scenarios with HD media were **last measured on earlier commits**: `real-stolen` on 4fbca51e, and the rest on 1b3e54fc. Each passed three times, and the journal has [every run](all-cores.md#every-full-size-run).
+The other scenarios with HD media were **last measured on earlier commits**: `real-stolen` on 4fbca51e†, and the rest on 1b3e54fc†. Each passed three times, and the journal has [every run](all-cores.md#every-full-size-run).
 
 | Scenario | People hit | Gap p50 | Gap p99 |
 | --- | --- | --- | --- |
@@ -43,9 +43,9 @@ There were three runs of each of four cases, and every client made a full rejoin
 
 | Scenario | Build | Gap p50 | Gap p99 | Audio gap p99 | Verdicts |
 | --- | --- | --- | --- | --- | --- |
-| `silent-storm` | 658def15 | 166, 159, 168 | **233, 206, 215** | 176, 163, 181 | Three passes |
+| `silent-storm` | 658def15† | 166, 159, 168 | **233, 206, 215** | 176, 163, 181 | Three passes |
 | | c2244db | 305, 181, 182 | 9,830, 233, 253 | 379, 188, 184 | Failed with 8% of the CPU stolen, passed, passed |
-| `crash-storm` | 658def15 | 103, 107, 94 | **150, 145, 137** | 114, 102, 100 | Three passes |
+| `crash-storm` | 658def15† | 103, 107, 94 | **150, 145, 137** | 114, 102, 100 | Three passes |
 | | c2244db | 133, 111, 109 | 198, 186, 144 | 140, 144, 115 | Failed for one bystander's gap, passed, passed |
 
 **The targets for the p99, 150 and 90, are both missed,** and the two builds' ranges of it meet. Servers and clients keep the machine nearly 80% busy, so much of the gap is queueing.
@@ -163,7 +163,7 @@ These are two runs of `scenarios/fleet-short.yaml`, and **both failed**. A run b
 Each had 600,000 people in 40,000 rooms, 15,000 of them with media, on 312 workers, 105 gateways and three shards. They made 200,000 changes a second, and received 1.7 million packets.
 Most machines for workers had three of them, and each one for gateways had three.
 
-| | Commit b4b1fba7 | Commit ca81fc8b | Target |
+| | Commit b4b1fba7† | Commit ca81fc8b† | Target |
 | --- | --- | --- | --- |
 | Machines: store, gateways, workers, clients; cores of each | 9, 35, 104, 108; 8 | 9, 35, 100, 104; 7 | |
 | Time that the median worker's machine lost to its host | 8% | 18% | |

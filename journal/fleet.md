@@ -700,7 +700,7 @@ Each machine also logged its busy and stolen time, packets and drops every secon
 
 ### A room of 1,500
 
-[docs/scale.md](earlier-figures.md#a-room-of-1500) has all twelve drains, of commit d70462e7 before it was rebased. Without media, behind 35 gateways, the last person had moved 68 to 82 ms after the claim.
+[docs/scale.md](earlier-figures.md#a-room-of-1500) has all twelve drains, of commit d70462e7† before it was rebased. Without media, behind 35 gateways, the last person had moved 68 to 82 ms after the claim.
 In the whole fleet that had taken 335 to 430, behind 105. So standbys have taken signalling out of the wait, as hoped.
 
 With media the room lost nothing in eight drains of nine. In the ninth it sent 120,000 packets a second, and its successor's machine was losing 9 to 14% of its time. The gap was 537 ms, and 12,748 packets were lost.
@@ -714,7 +714,7 @@ and the third whether a run can pass once the simulator dates outside faults rig
 
 | | First | Second | Third |
 | --- | --- | --- | --- |
-| Build | b7a5d88d | With the fixes of [702](bugs/702-a-takeover-holds-up-the-successors-calls.md) (the queue) and [703](bugs/703-when-a-partition-heals.md), and a log of long passes | Also a reading bounded by time, [701](bugs/701-four-waits-in-the-audit.md), and fewer links between gateways and workers |
+| Build | b7a5d88d† | With the fixes of [702](bugs/702-a-takeover-holds-up-the-successors-calls.md) (the queue) and [703](bugs/703-when-a-partition-heals.md), and a log of long passes | Also a reading bounded by time, [701](bugs/701-four-waits-in-the-audit.md), and fewer links between gateways and workers |
 | Cores: clients, store, gateways, workers | 4, 4, 3, 3 | 4, 4, 3, 4, chosen from 86 machines | 6, 6, 5, 6 |
 | Time stolen: the roles' medians; the worst machine | 2 to 16%; 45% | 0 to 9%; 57% | 2 to 7%; 33% |
 | **`fleet-short-tenth`** | **Failed** | **Failed** | **Passed** |
@@ -766,7 +766,7 @@ The report now names the hosts that played an incident's people, and counts the 
 
 | | First | Second | Third |
 | --- | --- | --- | --- |
-| Build | b4b1fba7, before it was rebased | 8f186211 | ca81fc8b |
+| Build | b4b1fba7†, before it was rebased | 8f186211† | ca81fc8b† |
 | Machines for clients, gateways, workers; cores of each | 108, 35, 104; 8 | 90, 53, 104; 8 | 104, 35, 100; 7 |
 | Time stolen: the median machine; the worst | 8%; 33% | About 8%; 53% | 13%; 49% |
 | Warm-up | 45 s | 91 s | 40 s |
@@ -790,7 +790,7 @@ The report now names the hosts that played an incident's people, and counts the 
 
 | | `fleet-short-tenth` | `-growth` | `fleet-short-tenth` | `-media` |
 | --- | --- | --- | --- | --- |
-| Build, before it was rebased | 155bdd89 | 155bdd89 | f433b529 | f433b529 |
+| Build, before it was rebased | 155bdd89† | 155bdd89† | f433b529† | f433b529† |
 | Machines | 28 of 8 cores | The same | 64 of 4 or 5 cores | The same |
 | Result | **Failed:** 166 `bystander_hit` | Passed | **Failed:** 18 `bystander_hit` | Passed, for the first time |
 | Gap p99 of each worker's fault | 223; 541; 456; 213; 176 | 113; 388 | 130; 405; 151; 105; 126 | 145; 413; 58; 130 |

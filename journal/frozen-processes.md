@@ -34,7 +34,7 @@ Of the Go SDK's 35 s, the worker takes 10 to give up the gateway's link and 10 m
 
 | Option | Data is back after | Verdict |
 | --- | --- | --- |
-| A POSIX timer sends SIGKILL unless the gateway renews it (d4693549, removed in e331c394) | 4.9, 5.1, 5.2 s | An outside check found that a container's first process is immune to it. It also did nothing for a frozen machine, left no log line, and could be armed by any client |
+| A POSIX timer sends SIGKILL unless the gateway renews it (d4693549†, removed in e331c394†) | 4.9, 5.1, 5.2 s | An outside check found that a container's first process is immune to it. It also did nothing for a frozen machine, left no log line, and could be armed by any client |
 | The worker ends the stay when DTLS goes unanswered | About 23 s, by reckoning | Not built |
 | The worker sends a DTLS alert that the gateway has sealed beforehand | | Not built. The SDK reconnects only when ICE has failed, and not when its connection is closed |
 | **The gateway speaks every second, and the proxy has a short idle timeout** | 5.0, 5.2, 5.1 s behind HAProxy | Built. It does not depend on the gateway's machine, but needs a proxy |

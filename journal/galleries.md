@@ -40,7 +40,7 @@ A gap is the longest in any tile. Each cell has three runs, in ms.
 An earlier round had no column for "no fault". Its drains of up to 271 ms in Chromium looked like the cost of negotiating 70 sections, but the worst of 49 tiles skips a frame there with no fault at all.
 That round's other figures were alike: 49 tiles played in 315 to 545 ms, and the worst were Firefox's, with 250 for a drain and 390 for a kill. The 1,378 was not traced.
 
-A member's slots are now reached through pointers, so that they stay in place when more are added. That costs a small call nothing that we could measure. In turns on three cores, `BenchmarkForward` took 852, 838, 837, 832 and 787 ns before (9ed221bf), and 809, 809, 803, 841 and 799 after (3371bf53).
+A member's slots are now reached through pointers, so that they stay in place when more are added. That costs a small call nothing that we could measure. In turns on three cores, `BenchmarkForward` took 852, 838, 837, 832 and 787 ns before (9ed221bf†), and 809, 809, 803, 841 and 799 after (3371bf53†).
 
 ## One person's sound
 

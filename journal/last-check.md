@@ -54,19 +54,19 @@ Browsers were Chromium 156 and Firefox ESR 153, against `lantern dev`. All of th
 
 | Change | Verdict |
 | --- | --- |
-| The plane's tests give their cores a fixed order (a3f63ca3) | At first looser: with the real run loop broken, four old tests failed and no new one did. Mended in 9ed221bf, and then as strict |
-| The test of stolen time (8f186211) | At first looser: a threshold of 1% passed. Mended in 35d350a2 |
-| The media tests' viewer drops unnamed SSRCs (12b9f8c9) | At first looser. Mended in 1d95b0ab |
-| The audit lets a newcomer's keys wait 3 s in a mass cut (3f5bc578) | At first wider than its reason. Narrowed in 8eba2b5c, and now a stated limit |
-| Seven more excuses in the audit (144417bd, 8eba2b5c, 05558ebe, 450d1ab1, ae00dc32) | Accepted on reading, and not by breaking the product. Each excuses more than before, but only with evidence in the record |
-| The simulcast test that demanded a repeated instant (8a74779e) | Stricter |
-| Simulated cameras key each layer alone, and their pacer turns to a new worker with its oldest packet (12f1ef30, 306e54da) | A lighter workload. Compare builds only on the same simulator |
-| The browser tests of galleries and summaries bear stalls (7c32ac0e) | At first looser: they let a handoff be counted twice, or cost a handshake. Mended in 7132d0b0 |
-| The new benchmark `recovery-real.yaml` went from 3,000 people to 2,000 after a void run (85e3ca6d) | **Lighter.** That run's 90 bystanders with gaps are unexplained |
-| A standby stalls at three instants (550b6c20), and the tests of archives and grants follow the new features (828621de) | Accepted on reading |
-| The browser test of rolled slots counts takeovers (619f8b54), and the simulator reads added shards (155bdd89) | Accepted on reading |
-| Earlier, and unchecked until now: the window of pings (442d7323, 6b722374), two mutants' edits (8f03ee57), the growth audit's silence clock, and the example's merged tests | Accepted on reading. The example's tests that went were those of its deleted recorder |
-| Earlier: the recording rig repeats a call after a 503 (873ee322) | Accepted, though it would now hide a brief false 503 anywhere in those tests |
+| The plane's tests give their cores a fixed order (a3f63ca3†) | At first looser: with the real run loop broken, four old tests failed and no new one did. Mended in 9ed221bf†, and then as strict |
+| The test of stolen time (8f186211†) | At first looser: a threshold of 1% passed. Mended in 35d350a2† |
+| The media tests' viewer drops unnamed SSRCs (12b9f8c9†) | At first looser. Mended in 1d95b0ab† |
+| The audit lets a newcomer's keys wait 3 s in a mass cut (3f5bc578†) | At first wider than its reason. Narrowed in 8eba2b5c†, and now a stated limit |
+| Seven more excuses in the audit (144417bd†, 8eba2b5c†, 05558ebe†, 450d1ab1†, ae00dc32†) | Accepted on reading, and not by breaking the product. Each excuses more than before, but only with evidence in the record |
+| The simulcast test that demanded a repeated instant (8a74779e†) | Stricter |
+| Simulated cameras key each layer alone, and their pacer turns to a new worker with its oldest packet (12f1ef30†, 306e54da†) | A lighter workload. Compare builds only on the same simulator |
+| The browser tests of galleries and summaries bear stalls (7c32ac0e†) | At first looser: they let a handoff be counted twice, or cost a handshake. Mended in 7132d0b0† |
+| The new benchmark `recovery-real.yaml` went from 3,000 people to 2,000 after a void run (85e3ca6d†) | **Lighter.** That run's 90 bystanders with gaps are unexplained |
+| A standby stalls at three instants (550b6c20†), and the tests of archives and grants follow the new features (828621de†) | Accepted on reading |
+| The browser test of rolled slots counts takeovers (619f8b54†), and the simulator reads added shards (155bdd89†) | Accepted on reading |
+| Earlier, and unchecked until now: the window of pings (442d7323†, 6b722374†), two mutants' edits (8f03ee57†), the growth audit's silence clock, and the example's merged tests | Accepted on reading. The example's tests that went were those of its deleted recorder |
+| Earlier: the recording rig repeats a call after a 503 (873ee322†) | Accepted, though it would now hide a brief false 503 anywhere in those tests |
 | Earlier: LiveKit's test clients send no data while reconnecting, and Node's keeps a low bitrate | Accepted. A skipped number still fails the count, and the manual names both faults of those SDKs |
 
 Of the four places where `docs/promises.md` had been loosened, the repeated instant was refused, and the code has been fixed. Evictions through linked gateways and a screen's 2.5 s break no rule of the design.
@@ -79,10 +79,10 @@ The retired key's refusal does break one, since a refused join may yet commit. I
 
 ## The late runs
 
-On 81cf0f75, the four tests of the upgrade from c2244db passed, and `answers soak`, `store soak`, `client chaos`, `api storm` and `media held-indexes` were right, each at its only run.
-So were 16 of the 19 probes of bugs 600 to 624. The three under `links` gave no verdict: we first made them share one build folder, and then allowed too little time. All 19 had been right on fd733442.
+On 81cf0f75†, the four tests of the upgrade from c2244db passed, and `answers soak`, `store soak`, `client chaos`, `api storm` and `media held-indexes` were right, each at its only run.
+So were 16 of the 19 probes of bugs 600 to 624. The three under `links` gave no verdict: we first made them share one build folder, and then allowed too little time. All 19 had been right on fd733442†.
 
-## The last check, on 658def15
+## The last check, on 658def15†
 
 Five audits ran side by side from a fresh clone, once each, on three to eight cores of their own. **Four passed, and one did not.**
 

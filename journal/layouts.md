@@ -63,6 +63,32 @@ In a grid of nine, decoding took about 0.45 cores, encoding 0.3, scaling 0.13, t
 The first three and the encoder's threads were each measured by themselves, three times on an idle EPYC, where the first version took 1.14 to 1.40 cores, and four copies of the new one side by side 1.02 to 1.15.
 On the busy Xeon, in turns, the first version took 1.04, 1.04 and 1.24 cores, and the new one 0.85, 1.07 and 0.98. So the aim is now about met there, with no margin. What is left is mostly the decoding of 270 frames of 720p a second.
 
+### Real faces
+
+All of that was measured with a test picture, which is far cheaper to decode than people. With a film of two faces, on a Xeon whose other cores were all busy, a grid took 1.8 to 1.9 cores without simulcast in VP8, 2.05 in VP9, and 1.22 with simulcast in VP9.
+
+| Share of that Xeon's core, in a grid | VP9 with simulcast | VP8 with only 720p |
+| --- | --- | --- |
+| Decoding | 0.37 | 0.9 |
+| x264 | 0.37 | 0.35 |
+| The recorder itself: Opus, copying, captions, receiving | 0.20 | 0.19 |
+| Scaling | 0.09 | 0.10 |
+| Loading ffmpeg's libraries, which is once | 0.06 | 0.06 |
+
+| Change | Result | Taken |
+| --- | --- | --- |
+| x264's `ultrafast` | 0.13 cores less, and 1.2 dB worse at the cap on the rate | No |
+| `superfast` without partitions, weights, adaptive quantization or CABAC | Within the noise | No |
+| Every listener in a small tile at half the rate, with her highest temporal layer left undecoded | See below | Yes |
+
+On an idle EPYC, in turns, that took a grid with simulcast from 0.75, 0.80 and 0.96 cores to 0.69, 0.73 and 0.69 in VP8, and from 0.66, 0.70 and 0.87 to 0.58, 0.63 and 0.61 in VP9. The host disturbed the third run of the old build, so the gain is about a tenth.
+We had expected a quarter. The benchmark's clips have a keyframe every second, which holds half of their bytes or more, and is never left out.
+
+With real browsers in a grid, listeners had 15 to 17 pictures a second, and each was back at 30 once she spoke: Chromium in VP8 and VP9, and Firefox in VP9. No picture was damaged. The first fell to 6 for two seconds as she opened her microphone, which was not traced.
+
+**Without simulcast the aim is missed,** at 1.16 to 1.41 cores for a grid. Such a stream has no temporal layers, so all 270 frames a second must be decoded. By itself, one such stream took 0.10 of the busy Xeon's core in VP8, and 0.13 in VP9, with ffmpeg 5.1, ffmpeg 9 or libvpx alike.
+Nine are then about a core before anything is drawn. Only skipping the loop filter lowers that, by two fifths in VP8 and little in VP9, and its error builds up. The browser SDK always sends 720p with simulcast, and LiveKit's does by default.
+
 ## Wrong guesses
 
 - We cut to a new scene as soon as it was chosen. A shared screen's card then flashed up before its first frame. A scene now waits up to 0.7 s for its new tracks, which the programme's delay hides.

@@ -18,3 +18,8 @@ The larger cause was that it served two readers. An operator needs to know that 
 | [Earlier figures](earlier-figures.md) and [overload](overload-figures.md) | Measurements of builds that are not in the history |
 
 So the manual lost 29,000 words, but the repository lost far fewer: most of them moved. `protocol.md` and `limits.md` are as long as before, since each line of them is a format or a limit.
+
+**How it is counted.** All figures here are those of `wc -w README.md docs/*.md`, which counts each bar of a table and each dash of a list as a word. When that gave 42,100, 38,200 of them had a letter or a digit.
+
+**The reader's test.** A model that had read only the README and the manual made one change to the rules of rooms and one to forwarding, each with a test that failed first, in under five minutes.
+It looked in vain for the lock, for the files that choose a tile's layer, and for the names of the two rigs. [Contributing](../CONTRIBUTING.md#where-a-change-goes) now has those.

@@ -64,11 +64,19 @@ Chromium, behind HAProxy and a relay, on four cores:
 With all four SDKs, a gateway's kill, stop and freeze each stopped media for under 100 ms, which is no more than at rest. Before, a kill cost 0.4 to 2 s. Twelve handoffs of each kind with no relay had no rejoin, where half were before.
 A worker, a gateway and a relay that were killed together cost 67 to 101 ms, against 338 to 2,485. [docs/livekit.md](../docs/livekit.md#recovery) has the figures, also for 2,000 clients on one gateway.
 
+Chromium and Node were measured again at 328c88bc3, two tests at a time on four cores of a busy machine. Nobody joined again. These are the ms without media, and the manual has the worst of each:
+
+| Fault | Chromium | Node | Node's test alone |
+| --- | --- | --- | --- |
+| A gateway is upgraded | 52, 52, 53 | 88, 147, 151 | 66, 65, 68 |
+| It is killed | 61, 52, 58 | 92, 137, 166 | 82, 96, 85 |
+| A worker, a gateway and a relay are killed | 102, 80, 80 | 66, 89, 74 | Not run |
+
 A client costs a gateway 87 KiB among 2,000. It was 340 KiB among 60 with pion's SCTP and DTLS, which is not like for like: among 100 it is now 139 KiB. Nothing has been tuned for CPU.
 
 ## A pure state machine
 
-A call now takes a time and some inputs in `step`, and returns when it is next due. Its timers are a sorted list, and a takeover has steps too. Five files are the shell, and a test keeps clocks, goroutines and channels out of the others.
+A call now takes a time and some inputs in `step`, and returns when it is next due. Its timers are a sorted list, and a takeover has steps too. Five files are the shell, which [the gateway's poller](simulated-phones.md#calls-without-goroutines) now drives, and a test keeps clocks, goroutines and channels out of the others.
 It stays in one package with its shell, since it shares the hello and the socket's queue with that. Its tests need no `synctest` any more.
 
 One test plays seeded crashes, handovers, outages and loss against a model of the room, with late requests of dead gateways. 300 seeds take 40 s. It found [bug 2660](bugs/2660-a-skip-releases-a-later-packet.md) at once.

@@ -71,3 +71,21 @@ The other four break nothing in the seeded simulation. Its restores are scripted
 - The product has some 130 markers, and is about 40 lines longer for the line breaks. `internal/mutate` has about 420 lines, and no server links it.
 - A marker can end up after another expression of the same type, if somebody joins lines or adds an operand at the end. The quick check cannot see that. The mutant's own run can, if it is then no longer caught.
 - Six templates use a parameter by its number, and a few borrow code from another function, which works while the two name their receiver alike. The quick check reports a mismatch of names or types.
+
+## Three more that had lost their teeth
+
+The table had grown to 282 mutants without a whole run. The first one found these alive. In each the rule was still needed, and a later change had taken the schedule's premise away.
+
+| Rule | Why its schedule passed | The new schedule |
+| --- | --- | --- |
+| A stalled worker falls silent | Whatever has waited 400 ms at the socket is now dropped by its age, and the pause was 2 s | A pause of 350 ms, of an owner that nobody can tell of its successor |
+| A stalled old owner drops what was relayed | The drain now began a second after the script had asked for it. The client who was to need the relay had been away for 300 ms, and was back | She leaves at the claim |
+| Changes are refused in an outage | A gateway refuses first attempts itself, so the owner's rule is for retries. The schedule also keeps a client away for its whole outage, and no answer is due while the world is that unsettled | A short outage, in which a client repeats a request |
+
+The first of those schedules lost its mutant again within two hours, as other changes moved the takeover by some milliseconds. It now tries five moments, of which four catch it.
+
+Our first guess for the first two was that the zombie now hears of its successor before it sends. Hiding it from everybody changed nothing. A print of what it did on waking showed both causes.
+
+Each mutant also played 40 random schedules, to log how many of them fail. That asserted nothing, and now needs `-mutant-seeds 40`. Mutants are built without optimization, since most of their time goes into the compiler.
+
+A fourth, "a candidate waits for distant votes", survived by luck. Raft draws its timeouts at random, and the test caught the mutant in five of six further runs. A mutant of that table now gets up to three runs.

@@ -42,5 +42,5 @@ which cost a track that had been whole 8.7 s. The scene still passed, since the 
 - Three calls seemed to lose their sound while a new shard was down. With 2 s for their handshakes before the fault, none did.
 - It demanded that a meeting's life be above every epoch that the last meeting's people had seen. A drain's successor can tell them of the end and begin the next meeting in the same epoch, and once did.
   Lives must now rise, and epochs never fall.
-- It ran five rigs at once on three cores. The audit's new part and the upgrade from c2244db then both failed, with silences of 0.9 to 2.7 s and no loss. Each was played once more on 353b495f with the cores to itself, and passed.
+- It ran five rigs at once on three cores. The audit's new part and the upgrade from c2244db then both failed, with silences of 0.9 to 2.7 s and no loss. Each was played once more on 353b495f† with the cores to itself, and passed.
   The upgrade's longest gap was then 80 ms. That the overload caused the silences is inferred: neither rig records its own stalls, as the audit's plays do.

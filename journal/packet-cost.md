@@ -7,7 +7,7 @@ This is a third search for the difference. **It found 2%, and the target stays m
 
 ## The roofline
 
-We profiled all of a full-size run of commit a3f63ca3 on 32 cores, with `perf`. It delivered 640,000 packets a second, and 86,000 for each CPU-second.
+We profiled all of a full-size run of commit a3f63ca3† on 32 cores, with `perf`. It delivered 640,000 packets a second, and 86,000 for each CPU-second.
 
 | Part | Percent of the workers | µs for each delivered packet |
 | --- | --- | --- |
@@ -43,7 +43,7 @@ That is a trip for each frame and viewer. The datagrams of a GSO batch must be o
 
 ## Trials
 
-Commit 006f0ad1 has these, and d966df54 removes them. They ran in turns on four cores, with 97,000 packets a second.
+Commit 006f0ad1† has these, and d966df54† removes them. They ran in turns on four cores, with 97,000 packets a second.
 One build ranged from 107,000 to 121,000 packets a CPU-second within five minutes, so the figure is the worker's CPU over the generator's, which cancels most of that drift.
 
 | Trial | Three runs | Gain | Two earlier runs, under `perf` | Gain |
@@ -73,11 +73,65 @@ Each single gain is about as large as the spread between runs.
 
 A real card replaces loopback's delivery with its driver's work, which we have never measured.
 
+## Where the cost has grown
+
+No machine of ours counts instructions. So we profiled the workers of three builds under one simulator, with 180 people's HD and no fault, once each on four shared cores.
+Each figure is time for every 1,000 that the same profile had in the kernel's `udp_sendmsg`, which cancels the machine's changes of speed.
+
+| | c2244db | b198e301 | 74ec1980 |
+| --- | --- | --- | --- |
+| System calls on the port | 1,347 | 1,365 | 1,369 |
+| Ciphers and indexes | 271 | 279 | 285 |
+| The forwarder | 237 | 314 | 359 |
+| Inboxes, turns and the directory | 98 | 215 | 259 |
+| Prefetches | 114 | 150 | 149 |
+| The bandwidth estimator | 56 | 69 | 91 |
+| Resting, and Go's scheduler | 197 | 198 | 234 |
+| All else | 344 | 407 | 570 |
+| **All** | **2,664** | **2,997** | **3,316** |
+
+**The cost has not been won back: it is 12% more at b198e301, and 24% at 74ec1980.** About 190 of the last column is the [readings for bills](usage.md), which are frequent only in a stay's first seconds, and so overstate a meeting's cost. Without them it is 17%.
+No function of ours has over 1.1% of a worker, but for the prefetches. The largest step is the inboxes, which let any core serve any room, and without which a takeover would wait for one.
+The wake-ups that [suspect a loss](slowest-percent.md) take up to 1%. We found no part whose removal would give back even half, and removed none.
+
+## Where it has grown, once calls have settled
+
+That profile was of a call's third to ninth seconds. We took another of about the 20th to the 30th, with c2244db and bbc4dcd98 in turns, three times each, in the same units. Each sample counts in one row, so the rows add up.
+
+| | c2244db | bbc4dcd98 | More | What it pays for |
+| --- | --- | --- | --- | --- |
+| System calls on the port | 1,320 | 1,315 | -5 | |
+| Ciphers and indexes | 270 | 263 | -7 | |
+| Readings for bills | 0 | 119 | **119** | A bill that is right through a crash. Their rate falls as a stay grows longer |
+| Sorting into inboxes, and the directory | 0 | 82 | **82** | Any core can serve any room |
+| Turns, the run queue and the guard against stalls | 102 | 149 | **47** | The same. The old build's look-up of a sender is in here |
+| Taking a packet in | 130 | 184 | **54** | Replays, fetching, codecs and suspected losses |
+| Building each viewer's copy | 90 | 127 | 37 | Parity, tags and resuming |
+| Timed work | 35 | 72 | 37 | Half is the look at each layer for losses, whose memory is cold |
+| The bandwidth estimator | 69 | 88 | 19 | |
+| Counting and queueing what is sent | 17 | 31 | 14 | Bills and relays |
+| Prefetches | 189 | 200 | 11 | |
+| Resting, and Go's scheduler | 204 | 195 | -9 | |
+| Owners, links, heartbeats and the collector | 249 | 280 | 31 | |
+| **All** | **2,675** | **3,105** | **430** | |
+
+The runs' totals were 2,679, 2,672 and 2,672, and 3,101, 3,083 and 3,133. **So a worker's packet costs 16% more, or 12% without the readings, and the target is missed.**
+Over whole runs, workers and gateways delivered 98, 97 and 98 thousand packets for each CPU-second, against 88, 85 and 87.
+
+We also listed the hottest single instructions of our own code, leaving out the prefetches. Only two had over 0.25% of the samples, and both seem to wait for memory.
+
+| Instruction or idea | Share of a worker | Verdict |
+| --- | --- | --- |
+| The check for nil in taking the address of the owner's byte count, once for each packet sent | 0.5% | Removed in bbc4dcd98. `peer.Send` fell from 0.73% to 0.25%, which the totals' spread hides |
+| Appending to an inbox's list of arrivals | 0.7% | Left. A prefetch would need the inbox's lock first |
+| Reading meters less often | Up to 4% | Not tried. It would loosen what bills promise |
+| Profile-guided optimization | Not measured | Every package would be compiled twice in CI, and it does not shorten waits for memory |
+
 ## Beside the last release
 
 `real-stolen.yaml` was played in turns on 32 cores, with the kept change in. Its workers have two loops each.
 
-| | c2244db | 4fbca51e |
+| | c2244db | 4fbca51e† |
 | --- | --- | --- |
 | Thousand packets for each CPU-second | 132, 134, 139 | **122, 122, 129** |
 | Gap p99, ms | 316, 517, 459 | 208, 251, 264 |

@@ -26,9 +26,9 @@ One run in five printed that, with no index used twice. Its logs were not kept, 
 `answers soak` once said that two new tokens were barred. An admin had removed that identity 67 ms before the first refusal, and 333 ms before the meeting's end. A log can be read only during its meeting,
 so the judge had probably not seen the removal. That is inferred, since it did not print when the tokens were issued. It now prints that, and also takes the call's answer as evidence of a removal. Another model read that change.
 
-## The probes of bugs 1 to 99, on 84afafbb
+## The probes of bugs 1 to 99, on 84afafbb†
 
-148 of the 169 were played, up to eight at once on three cores. 140 were right at their first run, and the other eight as follows. The last five rows were played again on 9c299c15.
+148 of the 169 were played, up to eight at once on three cores. 140 were right at their first run, and the other eight as follows. The last five rows were played again on 9c299c15†.
 
 | Probe | First run | Second run |
 | --- | --- | --- |

@@ -13,7 +13,7 @@ For the same reason her media ended at a drain's deadline, and when a slot ran o
 | **A packet of track 0 on a talker slot** | Chosen. The gate already sees every frame, and SRTP hides the password. The Go client reads the same packet |
 
 The owner sends the whole route at each tick to whoever has had no session for half a second, and at once when the standby or an SSRC changes. That is about 300 bytes a second, and repairs any loss.
-It takes the talker slot that has been quiet for longest. If that is playing, the talker's segment is split around one index. Clients must ask for it, since a released Go client would hand the packet to its application.
+It first took the talker slot that had been quiet for longest, and since [bug 2817](bugs/2817-dark-after-an-outage.md) takes all three. If one is playing, the talker's segment is split around one index. Clients must ask for it, since a released Go client would hand the packet to its application.
 
 A model that tested this dropped the clients' TCP while the gateways lived (bug 2816). Each new owner was given a session, so it posted nothing, and the second crash left them dark.
 Clients now confirm each standby by signalling, and the owner also posts to whoever has not done that, has SSRCs to confirm, or still comes through a drain's old owner.
@@ -38,7 +38,7 @@ A worker that has started while no gateway runs has never been linked to, and pl
 
 In a store outage with no gateway, all audio slots changed their SSRCs within 68 s. The longest gap in sound was 94 ms in Chromium and 33 ms in Firefox, in one run on loopback.
 
-**Left.** A relay passes on no check that could confirm an SSRC, so relayed transports get no such routes. A browser whose talker slots have all changed SSRC at a crash cannot be told of that.
-For 10 s after a store outage, a successor still nominates nobody until her resume has come (bug 2817).
+**Left.** A browser whose talker slots have all changed SSRC at a crash cannot be told of that. That takes most store nodes restarting, and a crash within 20 s.
+Relayed transports, and crashes just after a store outage, were added with bug 2817.
 
 **Tests.** `sdk/js/test/unsignalled.test.ts`, `e2e.TestThreeCrashesWithNoGatewayDarkenNobody`, `placement.TestWithNoGatewayAWorkerThatHasJustStartedStandsBy`, and two seeded tests that were marked as known bugs, each with a mutant.

@@ -14,7 +14,7 @@ A join costs its worker 2.5 to 3 ms, in a flat profile: a sixth is DTLS, a sixth
 But a worker could get two of every five rooms that began together. Of ten all-hands on twelve workers, about four began on one, which had 2,865 people when they were moved apart in mid-rush.
 That run filled the machine and was void, with an ack p99 of 5 s.
 
-Rooms that begin within 2 s now go to different workers (b4011e4c), which also needs less state. In virtual time, ten began on ten workers, where they had begun on three.
+Rooms that begin within 2 s now go to different workers (b4011e4c†), which also needs less state. In virtual time, ten began on ten workers, where they had begun on three.
 Eight all-hands of 1,500 then filled in 20 s, beside 5,000 people on 16 workers and 8 gateways. The ack p99 was 35 ms and the join p99 70, in one run. The two runs differ in pace, so they are no before and after.
 In the whole fleet one store leader had also lost 40% of its time, and this does nothing for that.
 
@@ -28,9 +28,9 @@ Each row adds to the one before. Cells are the join p99 of every run, in ms, wit
 | Change | `real-upgrade` | `real-stolen` |
 | --- | --- | --- |
 | None | 1,184 | 1,610 |
-| Reports say how many people were being sent media (fa26deef) | 700; 760 | 1,114; 1,245 |
-| Traffic counts for no more than the loops spent on it (f8c41c10). The host was slow in these runs | | 707 with 267 people refused; 4,080 with 27; 1,511 |
-| Handshakes are left out of rooms' costs (0b0ecb4d) | 698; 702; 696 | 1,516; 1,384; 1,286 |
+| Reports say how many people were being sent media (fa26deef†) | 700; 760 | 1,114; 1,245 |
+| Traffic counts for no more than the loops spent on it (f8c41c10†). The host was slow in these runs | | 707 with 267 people refused; 4,080 with 27; 1,511 |
+| Handshakes are left out of rooms' costs (0b0ecb4d†) | 698; 702; 696 | 1,516; 1,384; 1,286 |
 | Commit c2244db, in turns with the last row | 3,195; 3,777; 2,810 | 7,684 with 57 refusals; 3,949; 7,733 with 89 |
 
 The rows ran on different machines, so **only the first change has a gain that these runs show.** The third answers the refusals of the row before it: 400 handshakes a second are a tenth of that fleet, and took its measured load to 0.85.
@@ -53,7 +53,7 @@ These are all the runs of `brownout-and-kill` with a third of its people, on fiv
 | Commit c2244db | 15.1 | |
 | Before | 17.0; 16.7 | 14.7; 19.1 |
 | Pause only when urgent messages have waited 150 ms | 11.9 | |
-| **Also make up for missed rounds** (93e31825) | 10.0 | 11.4; 15.2 |
+| **Also make up for missed rounds** (93e31825†) | 10.0 | 11.4; 15.2 |
 | Also accept every 30 ms in place of 100 | 12.6 | |
 | In place of that, serve handshakes as urgent | | 10.1; 12.5 |
 

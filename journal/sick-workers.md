@@ -63,7 +63,7 @@ At a quarter the time goes in slices of a few milliseconds, and a machine is no 
 | --- | --- |
 | Empty from 25% | It would have struck 141 times in the 270 logs of workers' machines |
 | The same, averaged over 30 s | 23 times, by the same logs. It comes too late for a real burst |
-| Empty from 40% (a457b6cd, removed by 8f186211) | 25 times by the logs, and no move in a tenth. But the whole fleet's machines were noisier, and it moved 9,719 rooms |
+| Empty from 40% (a457b6cd†, removed by 8f186211†) | 25 times by the logs, and no move in a tenth. But the whole fleet's machines were noisier, and it moved 9,719 rooms |
 | **From 40%, give it no new rooms. Empty it only if it stutters or its clients suffer** | Chosen |
 
 Emptying also fed on itself. An empty worker's machine loses less time, so after its minute it looked well, was [filled to the brim](bugs/830-shards-overfilled-an-empty-worker.md), and was emptied again.

@@ -60,9 +60,9 @@ Three waits went too. We did not time them apart at the peak.
 
 ## Against the release
 
-This tree's benchmark drove both builds' servers, three times, on one 32-core machine. To save time each pair overlapped: c2244db restarted while the other cluster was taking its steady load, and e7ab1119, which is e7a1603a before a rebase, restarted alone.
+This tree's benchmark drove both builds' servers, three times, on one 32-core machine. To save time each pair overlapped: c2244db restarted while the other cluster was taking its steady load, and e7ab1119†, which is e7a1603a† before a rebase, restarted alone.
 
-| Seconds from the nodes' start | c2244db | e7ab1119 |
+| Seconds from the nodes' start | c2244db | e7ab1119† |
 | --- | --- | --- |
 | The first change is acknowledged | 12.23, 12.20, 11.69 | 2.63, 2.74, 2.69 |
 | A dead worker's rooms have new owners | 13.57, 12.99, 11.95 | 2.76, 2.87, 2.98 |
@@ -70,3 +70,7 @@ This tree's benchmark drove both builds' servers, three times, on one 32-core ma
 
 None of the other 298 workers was failed. Of the 2.7 s, 0.3 went to verifying the log, 0.1 to comparing and electing, and 2.1 to the load. The log was in the page cache. After a real power cut, 1.1 GB must first come from the disk.
 The parser, the count of silence and the reopening of the log were changed after these runs, and have not been timed at the peak.
+
+## Where it stands
+
+The load is 2.1 of the 2.7 s, on six cores. Only a table that is stored from time to time could remove it, and that is a second stored format. Media does not wait for it, unless a worker dies during those seconds, so it was not built.

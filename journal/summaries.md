@@ -35,7 +35,7 @@ Ending a meeting for everybody is a common way to leave, and sends no `participa
 
 ## Cost
 
-`real-all-hands` has 1,658 people, a drain and a pause within 44 s, so it is nearly all first tallies and handoffs, the dearest case. Commits 937d69d6 and 31cd07df ran in turns on 32 cores, with no time stolen.
+`real-all-hands` has 1,658 people, a drain and a pause within 44 s, so it is nearly all first tallies and handoffs, the dearest case. Commits 937d69d6† and 31cd07df† ran in turns on 32 cores, with no time stolen.
 
 | | Before | With summaries |
 | --- | --- | --- |

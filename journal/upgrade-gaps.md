@@ -21,7 +21,7 @@ These are the gaps of one run of 9f26f971 on 32 idle cores. Two more runs looked
 | Build and machine | Exit 0 | Gap p99 | Join p99 |
 | --- | --- | --- | --- |
 | 9f26f971 with the printing, 32 idle cores | 3 of 3 | 165, 141, 140 | 2,056, 1,356, 1,303 |
-| bdf64a1e and 702's bounded reading, on 18 cores beside two audits | **2 of 3:** 36 slow drains, of which the one shown was in a room that was not moving | 157, 205, 168 | 1,006, 698, 696 |
+| bdf64a1e† and 702's bounded reading, on 18 cores beside two audits | **2 of 3:** 36 slow drains, of which the one shown was in a room that was not moving | 157, 205, 168 | 1,006, 698, 696 |
 | The same, with the printing | 2 of 2 | 144, 144 | 698, 698 |
 
 **Nothing here gave the scenario more slack.** A quicker handoff would not. The next things to try are shorter or rarer keyframes, and loading rooms at a lower priority than the loops have.

@@ -10,7 +10,7 @@ Tallies reached the log up to 2 minutes apart, so a crash could take a fifth of 
 | Option | Writes in a stay of 10 minutes | Verdict |
 | --- | --- | --- |
 | Log whenever 1% is unlogged | About 210, by arithmetic: every 2 s for 200 s, and then ever more rarely | It costs as much for a steady stream as for a restless one, and each crash loses up to 1% in the same direction |
-| Tell the standby the counts every 200 ms | None | It adds packets for every room, all the time, and a standby may be missing |
+| Tell the standby the counts every 200 ms | None | It adds packets for every room, all the time, and a standby may be missing. [Taken up later](#readings), beside the forecast |
 | Take the client's RTCP counts after a crash | None | The payer would write the bill, and receivers report no bytes |
 | Log a count and a rate, and log again when the forecast misses by 0.4% | 23 for a steady camera, 108 for a viewer who changes layers every 3 s | Chosen. Errors go both ways, and calm streams cost little |
 
@@ -28,7 +28,34 @@ A room's tallies share one entry, so at most 20,000 entries a second are added f
 - **The least error worth a write was 20 kB.** That left a talker 3.6% out. It is 4 kB now, which cost a steady camera 5 more writes.
 - A LiveKit client with two peer connections receives as a hidden participant, which its app is never told of. Those bytes are counted as hers.
 
-## Short stays miss the 1%
+## Short stays missed the 1%
 
 Two `rtc-node` clients stayed for 22 s, through one crash. Against their own counts, twelve figures from three runs were between 11% low and 3% high, and ten of them were low.
-In the one run that we traced, a sender's rate rose by half in the last 2 s before the crash, after the last entry. So the bound in the manual holds, but it is 1% only for stays of several minutes. The successor could do better by counting the packet indexes that it finds used since the last entry. That is not built.
+In the one run that we traced, a sender's rate rose by half in the last 2 s before the crash, after the last entry. So the bound in the manual holds, but it is 1% only for stays of several minutes.
+
+## Readings
+
+A stay of 22 s allows an error of 220 ms of its stream, so something outside the worker must know the count to well within that.
+
+| Option | Verdict |
+| --- | --- |
+| Count the packet indexes that the successor finds used | It gives packets and no sizes, where padding has 30 bytes and video 1,200. Toward a viewer only her own reports show the old owner's last index |
+| Log at every miss of 0.4%, with no pause of 2 s | By arithmetic about 100 entries for each newcomer with a camera, or about 170,000 a second at 5,000 joins a second. That doubles the store's load at its peak |
+| Tell the store's leader outside the log, and have the claim carry the counts | It needs no standby. But it loses them with the leader, as when a zone goes, and makes the commit of a takeover larger |
+| Ride on the UDP heartbeats | No packet is added, but observers are not successors, so the counts would need a second journey |
+| **Send the standby each person's whole count, by UDP** | Chosen. The standby is in another zone, is nearly always the successor, and hears through a store outage |
+
+The first table's objection was the packets. But one datagram carries all the rooms that a worker has with one standby, so a worker sends at most 40 a second to each, or more if they are full.
+Only rooms with media are read at each heartbeat. A count is sent when it has grown by 0.25%, which is at every heartbeat for 10 s and once a second after 7 minutes.
+
+A reading is a whole count, and the tally that logs it replaces the sum. So nothing is added across owners, and nothing can count twice. The forecast stays for when the standby is lost too, or has yet to be named, as in the first second after a takeover.
+
+| Stays | Worst error |
+| --- | --- |
+| `rtc-node`, 22 s with a crash, before | 11% low, 3% high |
+| The same, with a viewer who stops watching a second before the crash, 4 runs of 2 people. A client's count is taken less 1.5 kB for each handshake | 0.31% low, 0.04% high |
+| The Go client, 100 kB through a drain and a crash, 3 runs | 0.26% low |
+| Virtual time, 20 s, with a rate that leaps tenfold at random, 83 seeds for each of five faults | 0.64% |
+
+**What the review found.** A model that had not written the design saw that a reading could be older than the last tally, and so lower the count, and that an owner which is cut off goes on sending readings after the claim. Both kinds are now refused.
+An owner therefore also sends a reading after each tally. With stays of 15 s and two crashes, one seed of the first 83 was 1.03% low, which is two frames of 40 ms at the higher rate. That is the bound of 25 ms for each crash, and no design can keep a crash from taking the frame in hand. The test has stays of 20 s.

@@ -7,7 +7,7 @@ No design had been compared at full size. **The targets are still missed, and th
 
 ## The designs
 
-Commit be062862 builds all five. Cells are the gap's p50 / p99 in ms, and every sound run is listed. A tenth is 200 people on four cores, with four pauses a run. Full size is `real-storm`, cut to 18 s, on 32 cores.
+Commit be062862† builds all five. Cells are the gap's p50 / p99 in ms, and every sound run is listed. A tenth is 200 people on four cores, with four pauses a run. Full size is `real-storm`, cut to 18 s, on 32 cores.
 
 | For a camera with a viewer in doubt | A model of the pacer | A tenth | Full size | Its audio p99 | Its freezes |
 | --- | --- | --- | --- | --- | --- |
@@ -17,8 +17,8 @@ Commit be062862 builds all five. Cells are the gap's p50 / p99 in ms, and every 
 | Fetch every layer, and take the first whole keyframe too | 229 / 475 | 246 / 854 | 285 / 1,028 | 248 | 3,875 |
 | The same, but not the top layer | 233 / 373 | 234 / 382, and up to 250 / 406 | 287 / 419; 286 / 440; 284 / 458; **498 / 1,020; 838 / 1,327** | 249; 242; 273; 332; 516 | 3,343; 2,880; 2,831; 6,502; 9,110 |
 
-**The model and the small runs chose the last row, and they were wrong.** It was on main from e410926d until 9907c935. At full size the fetched frames queue in the successors, which delays sound and the keyframes behind them.
-Its two bad runs had 2 and 8% of their CPU stolen, and the second was void. Both hit bystanders. No other row met stolen time, so it is not proven that the others would have held. Commit 4f60c12b left out the frames that viewers already had, which did not help enough.
+**The model and the small runs chose the last row, and they were wrong.** It was on main from e410926d† until 9907c935†. At full size the fetched frames queue in the successors, which delays sound and the keyframes behind them.
+Its two bad runs had 2 and 8% of their CPU stolen, and the second was void. Both hit bystanders. No other row met stolen time, so it is not proven that the others would have held. Commit 4f60c12b† left out the frames that viewers already had, which did not help enough.
 The smallest layer's keyframe is as quick as the chosen row, but the median person then has 180p for 1.4 s, against none.
 
 Ten more full-size runs were void, on a host that stole 24 to 32%. Two small runs of the last row had verdicts of over 115 ms, and gaps of 286 / 433 and 306 / 439.
@@ -77,19 +77,19 @@ In four of its six Firefox viewers at the kills, no picture had been decoded eve
 
 ## The design that was kept, in turns with the release
 
-Commit e93f40f5 and c2244db played the whole scenarios on 32 cores, under the same simulator. Each cell is the gap's p50, its p99 and audio's p99, in milliseconds.
+Commit e93f40f5† and c2244db played the whole scenarios on 32 cores, under the same simulator. Each cell is the gap's p50, its p99 and audio's p99, in milliseconds.
 The simulated publishers' pacer follows a nomination, as Chromium's does, which can help only a build with standbys.
 
 | Scenario | Build | Run 1 | Run 2 | Run 3 | Thousands of packets per CPU-second |
 | --- | --- | --- | --- | --- | --- |
 | `real-storm` | c2244db | 465 / 774 / 416 | 444 / 590 / 404 | 465 / 10,322 / 404 | 92, 97, 102 |
-| | e93f40f5 | 289 / 408 / 224 | 270 / 394 / 211 | 260 / 383 / 208 | 93, 97, 92 |
+| | e93f40f5† | 289 / 408 / 224 | 270 / 394 / 211 | 260 / 383 / 208 | 93, 97, 92 |
 | `real-kill` | c2244db | 415 / 10,322 / 360 | 408 / 10,289 / 344 | 414 / 10,224 / 346 | 98, 97, 100 |
-| | e93f40f5 | 217 / 318 / 152 | 227 / 344 / 162 | 226 / 356 / 152 | 95, 91, 97 |
+| | e93f40f5† | 217 / 318 / 152 | 227 / 344 / 162 | 226 / 356 / 152 | 95, 91, 97 |
 | `silent-storm` | c2244db | 169 / 216 / 178 | 181 / 280 / 212 | 167 / 212 / 190 | 84, 82, 84 |
-| | e93f40f5 | 180 / 224 / 173 | 176 / 226 / 204 | 190 / 275 / 174 | 78, 75, 77 |
+| | e93f40f5† | 180 / 224 / 173 | 176 / 226 / 204 | 190 / 275 / 174 | 78, 75, 77 |
 
-All nine runs of e93f40f5 passed. c2244db failed its six HD runs, and its second `silent-storm`, in which 3% of the CPU was stolen.
+All nine runs of e93f40f5† passed. c2244db failed its six HD runs, and its second `silent-storm`, in which 3% of the CPU was stolen.
 
 **With no network delay, standbys gain nothing.** `silent-storm` is about 10 ms slower at the median than the release, and its workers use 9% more CPU. [A later entry](crash-milliseconds.md) has the causes.
 

@@ -18,13 +18,13 @@ The traffic could not just go, as these rested on it:
 
 ## Options
 
-Cores are workers', gateways' and the store's, on an otherwise idle 32-core machine. The two designs were played once and twice, in one benchmark, both with 5f6b2b14.
+Cores are workers', gateways' and the store's, on an otherwise idle 32-core machine. The two designs were played once and twice, in one benchmark, both with 5f6b2b14†.
 
 | Design | Links | Cores | Until all had joined |
 | --- | --- | --- | --- |
 | c2244db | 31,500 | 16.3 + 8.0 + 1.9 | 9 and 10 s; 26 s on a fresh machine |
-| A mesh whose unused links are asked every 3 s, with witnesses (1ab65992, removed by f9971911) | 31,500 | 10.3 + 6.6 + 3.0 | 17 s on a fresh machine |
-| **Links on demand, with witnesses** (ed82602b) | about 2,000 | 8.1 + 3.4 + 3.0 | 6 and 7 s; later builds 14 to 16 s on a fresh machine |
+| A mesh whose unused links are asked every 3 s, with witnesses (1ab65992†, removed by f9971911†) | 31,500 | 10.3 + 6.6 + 3.0 | 17 s on a fresh machine |
+| **Links on demand, with witnesses** (ed82602b†) | about 2,000 | 8.1 + 3.4 + 3.0 | 6 and 7 s; later builds 14 to 16 s on a fresh machine |
 | Sending a room's people to a few gateways | | Not built | |
 
 A quiet link is not free. Workers of the last release close one after 10 s, each end checks its certificate every second, and a gateway looks at each link 40 times a second. Those could be cut further,
@@ -62,7 +62,7 @@ Waking a thread costs tens of microseconds on these machines, since its caches a
 | Followers are asked every 3 s while the leader is heard. No second poll after a lone message | 6.8 + 1.4 + 2.0 | 10.8, 10.2, 9.7 |
 | A worker with under 20 people beats every 100 ms too. Samples are not rounded up | 6.5 + 1.4 + 1.9 | 10.2, 9.5, 9.8 |
 | Steps of 100 ms, in turns with the row above | 6.1 + 1.4 + 1.8 | 9.3, 9.2, 9.3 |
-| Samples are rounded up again (0be9bcbf, with all that had landed by then) | 6.5 + 1.5 + 1.9 | 10.3, 9.8, 9.6 |
+| Samples are rounded up again (0be9bcbf†, with all that had landed by then) | 6.5 + 1.5 + 1.9 | 10.3, 9.8, 9.6 |
 
 Every one of those runs passed. The target was 10 cores, so there is no margin. Rows are from different machines, but for the fifth and sixth, and machines differ by as much as the fourth and fifth rows gain. Changes within a row were not timed apart.
 At a fifth of the size on five shared cores, links on demand alone took the workers from 2.4 to 2.1 cores, and the rest of the first row to 1.4.
@@ -96,11 +96,11 @@ With 30 workers and 12 gateways (`scenarios/bench/witnesses.yaml`, one run each)
 
 ## The idle fleet again
 
-With nothing more done for it, af48bb30 passed three times in a row, at 9.6, 9.2 and 8.9 cores. We take the difference from the last row above to be the machine's.
+With nothing more done for it, af48bb30† passed three times in a row, at 9.6, 9.2 and 8.9 cores. We take the difference from the last row above to be the machine's.
 In a profile of 40 such workers, the UDP heartbeats are a third of a worker's time, its few people's media a quarter, and answers to gateways' keepalives a sixth.
 
 | Idea | Result |
 | --- | --- |
-| Answer a keepalive on the link's reader, and wake no writer (3e4a1ef7, removed by 3e7c8832) | 9.0, 8.8 and 8.8 cores, in turns with the runs above. The gateways, which had not changed, gained as much as the workers |
+| Answer a keepalive on the link's reader, and wake no writer (3e4a1ef7†, removed by 3e7c8832†) | 9.0, 8.8 and 8.8 cores, in turns with the runs above. The gateways, which had not changed, gained as much as the workers |
 | Fewer heartbeats from workers that have no observers | Not built. Every worker has observers before the measured time begins |
 | Rarer polls of an empty worker's media port | Not built. It polls ten times a second, on a wake-up that it has anyway |

@@ -4,6 +4,7 @@ name: fleet-cells
 seed: 11
 duration: 235s
 warm_up_rate: 5000
+plant: true
 cluster: {workers: 300, gateways: 60, store_nodes: 30, loops: 1, cells: true, zones: 3}
 rooms:
   - {name: small, count: 13800, size: {min: 2, max: 12, mean: 5}, cameras: 4, talkers: 1, tiles: 3, media: light, without_media: 93%, layer_switch_every: 3s, churn_every: 900s}

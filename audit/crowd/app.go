@@ -10,15 +10,23 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/lanternwork/lantern/audit/record"
 	"github.com/lanternwork/lantern/token"
 )
 
+// A log can be 10 MB of JSON, since it keeps five minutes for somebody who vanished at a crash.
+const callTimeout, logTimeout = 1500 * time.Millisecond, 5 * time.Second
+
 // Admin makes one call to the admin API, on any gateway. The status is 0 if no answer came.
 func (c *Crowd) Admin(ctx context.Context, method, path, key string, body []byte) (status int, answer []byte) {
-	ctx, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
+	timeout := callTimeout
+	if strings.HasSuffix(path, "/log") {
+		timeout = logTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, c.Gateways[rand.IntN(len(c.Gateways))]+path, bytes.NewReader(body))
 	if err != nil {

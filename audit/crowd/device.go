@@ -30,6 +30,7 @@ type device struct {
 	demand atomic.Uint32
 	vp9    atomic.Bool
 	layers [2]encoder
+	turns  turns
 }
 
 type encoder struct {
@@ -83,7 +84,7 @@ func (d *device) publish() (request *client.Request) {
 		OnKeyframeRequest: func(layer int) { d.layers[layer].asked.Store(true) },
 	}
 	if d.video() {
-		if d.person.tap.person.Number%vp8OnlyEvery != 0 {
+		if d.person.playsVP9 {
 			cfg.OnCodec = func(codec signalpb.Codec) { d.vp9.Store(codec == signalpb.Codec_CODEC_VP9) }
 		}
 		// The second layer rolls over early in the call, so that successors must find its count.
@@ -116,6 +117,7 @@ func (d *device) capture(ctx context.Context) (unpublish bool) {
 	}
 	tap.note(record.CaptureStarted, uint32(d.source), nil)
 	defer tap.note(record.CaptureStopped, uint32(d.source), nil)
+	d.turns = turns{ends: recorder.Now() + time.Second}
 	interval := 20 * time.Millisecond
 	if d.video() {
 		interval = time.Second / 30
@@ -132,6 +134,9 @@ func (d *device) capture(ctx context.Context) (unpublish bool) {
 		case due := <-ticker.C:
 			recorder.Due(recorder.Now() - time.Since(due))
 			now := recorder.Now()
+			if d.person.dtx && !d.video() && d.rests(now) {
+				continue
+			}
 			d.write(0, now)
 			if d.video() {
 				d.write(1, now)
@@ -178,6 +183,8 @@ func (d *device) size(s record.Stamp) int {
 		return 3300
 	case s.Keyframe:
 		return 2500 << s.Layer
+	case d.person.splitsFrames:
+		return 2500
 	case s.Layer == 1 && s.Number%3 == 0:
 		return 1400
 	}

@@ -27,6 +27,10 @@ type seat struct {
 	straggles          bool
 	// swells says that its camera follows Crowd.Swell, and brief that its holder stays only some seconds.
 	swells, brief bool
+	// distant puts record.DistantTrip on her media's path, dtx has her talk and rest by turns, and playsVP9 leaves that not to her number.
+	distant, dtx, playsVP9 bool
+	// splitsFrames has each of her frames take several packets.
+	splitsFrames bool
 }
 
 type person struct {
@@ -38,18 +42,19 @@ type person struct {
 }
 
 func (c *Crowd) newPerson(s seat) *person {
-	who := &record.Person{Room: s.room, Moderate: s.moderate, FullFeed: s.fullFeed, Straggles: s.straggles}
+	who := &record.Person{Room: s.room, Moderate: s.moderate, FullFeed: s.fullFeed, Straggles: s.straggles, Distant: s.distant}
 	c.Recorder.Update(func(r *record.Record) {
 		who.Number, who.Identity = len(r.People), fmt.Sprint("person-", len(r.People))
 		r.People = append(r.People, who)
 	})
+	s.playsVP9 = s.playsVP9 || who.Number%vp8OnlyEvery != 0
 	p := &person{seat: s, tap: &tap{crowd: c, person: who}}
 	p.tap.straggles.Store(s.straggles)
 	first := s.random.IntN(len(c.Gateways))
 	cfg := client.Config{
 		Gateways:   slices.Concat(c.Gateways[first:], c.Gateways[:first]),
 		VideoSlots: videoSlots,
-		VP9:        who.Number%vp8OnlyEvery != 0,
+		VP9:        s.playsVP9,
 		Token: c.sign(token.Claims{
 			Room: s.room, Identity: who.Identity,
 			Grants: token.Grants{Publish: true, Subscribe: true, Moderate: s.moderate, FullFeed: s.fullFeed},

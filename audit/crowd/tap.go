@@ -32,9 +32,9 @@ type tap struct {
 	straggles atomic.Bool
 	// keys are the newest that the client reported.
 	keys []byte
+	// path is a distant person's.
+	path longPath
 }
-
-const longestHold = 600 * time.Millisecond
 
 // direct ignores any proxy in the environment.
 var direct = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
@@ -50,7 +50,7 @@ func (t *tap) note(kind record.Kind, channel uint32, data []byte) {
 // close ends the tape, once the packets that are held up are on it.
 func (t *tap) close() {
 	if t.straggles.Swap(false) {
-		time.Sleep(longestHold + 50*time.Millisecond)
+		time.Sleep(record.LongestHold + record.DistantTrip)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -181,12 +181,16 @@ func (s *tappedSocket) Send(datagrams [][]byte, to netip.AddrPort) {
 
 // pass holds up one packet in 50 of a straggler. To the protocol that is a loss, which calls
 // for a repair, and then a packet that may be of an old epoch. The record misses nothing.
-func (t *tap) pass(datagram []byte, deliver func([]byte)) {
+func (t *tap) pass(datagram []byte, arrive func([]byte)) {
+	deliver := arrive
+	if t.person.Distant {
+		deliver = func(d []byte) { t.path.carry(d, arrive) }
+	}
 	rtp := len(datagram) > 1 && datagram[0]>>6 == 2 && (datagram[1] < 192 || datagram[1] > 223)
 	if !t.straggles.Load() || !rtp || rand.IntN(50) > 0 {
 		deliver(datagram)
 		return
 	}
 	held := slices.Clone(datagram)
-	time.AfterFunc(rand.N(longestHold), func() { deliver(held) })
+	time.AfterFunc(rand.N(record.LongestHold), func() { deliver(held) })
 }

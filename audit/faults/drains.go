@@ -101,3 +101,12 @@ func (d *Injector) drainUntilClaim(room int, leader *cluster.Process) (giver, ta
 	log.Printf("%s: %s did not move in time to be struck", d.play, crowd.RoomName(room))
 	return giver, nil
 }
+
+// distantHandoffs drains the distant room's owner, and fails the next.
+func distantHandoffs(d *Injector) {
+	d.hit(record.Drain, d.owner(d.Rooms), "")
+	d.mend(func(*injection) bool { return true })
+	d.sleep(rest)
+	d.fail(d.owner(d.Rooms))
+	d.wait(1000, 2000)
+}

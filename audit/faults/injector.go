@@ -39,7 +39,8 @@ type Injector struct {
 	Call     *crowd.Call
 	Recorder *record.Recorder
 	Random   *rand.Rand
-	Rooms    int
+	// Rooms counts those that were drawn. The distant one has the next number.
+	Rooms int
 
 	ctx     context.Context
 	play    string

@@ -49,6 +49,8 @@ var plays = []play{
 	{"drain-standby", false, func(d *Injector) { d.hit(record.Drain, d.standby(1), "") }},
 	{"owner-and-standby", false, ownerAndStandby},
 	{"worker-without-gateways", false, workerWithoutGateways},
+	{"lose-gateways", false, loseGateways},
+	{"distant-handoffs", false, distantHandoffs},
 	{"kill-in-drain", false, func(d *Injector) {
 		n := d.worker()
 		d.hit(record.Drain, n, interrupted)

@@ -41,3 +41,19 @@ func workerWithoutGateways(d *Injector) {
 	d.mend(func(b *injection) bool { return b.node.Role == cluster.Gateway })
 	d.wait(500, 1500)
 }
+
+// loseGateways kills them all, and then two owners of the distant room. Only the media can tell its people of the second standby.
+func loseGateways(d *Injector) {
+	d.sleep(time.Second) // The last play may have changed the standbys.
+	for _, n := range d.Cluster.Processes(cluster.Gateway) {
+		d.hit(record.Kill, n, "")
+	}
+	d.wait(1500, 1600)
+	d.fail(d.owner(d.Rooms))
+	successor := d.standby(d.Rooms) // No client has heard of a later one by signalling.
+	d.wait(4000, 4200)
+	d.fail(successor)
+	d.wait(1100, 1200)
+	d.mend(func(b *injection) bool { return b.node.Role == cluster.Gateway })
+	d.wait(500, 1000)
+}

@@ -12,6 +12,8 @@ import (
 // freshness is how soon after its capture a frame must arrive to be of use.
 const freshness = 400 * time.Millisecond
 
+var silenceChecksum = crc32.ChecksumIEEE([]byte(record.Silence))
+
 // viewer puts one person's frames together, and notes when a usable one came.
 type viewer struct {
 	partial map[frameID][]fragment
@@ -141,6 +143,10 @@ func (r *receiver) assemble(at moment, id frameID, f fragment, track uint32) {
 }
 
 func (r *receiver) complete(at moment, ssrc uint32, frame []byte, track uint32) {
+	if string(frame) == record.Silence {
+		r.tally["silences of DTX"]++
+		return
+	}
 	if !record.Intact(frame) {
 		r.fail(Media, at, "%v got a corrupt frame on %d", r.s, ssrc)
 		return
@@ -156,6 +162,9 @@ func (r *receiver) complete(at moment, ssrc uint32, frame []byte, track uint32) 
 func (r *receiver) frame(e record.Entry) {
 	r.tally["frames delivered"]++
 	said, stamp := record.ParseDelivery(e.Data), record.ParseStamp(e.Data[record.DeliverySize:])
+	if said.Check == silenceChecksum && stamp == (record.Stamp{}) {
+		return
+	}
 	came := r.whole[wholeID{said.SSRC, stamp}]
 	if came.checksum != said.Check || came.track != said.Track {
 		r.fail(Media, e.At, "%v was handed %+v %+v, which the wire did not bring", r.s, said, stamp)

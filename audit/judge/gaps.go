@@ -14,10 +14,14 @@ import (
 const (
 	// drainLimit is P6's. A gap as long as that also counts as having affected a healthy room.
 	drainLimit = 200 * time.Millisecond
+	// distantLimit takes its place for a stream with a distant end. The audit itself holds up such a stream's packets, and no repair can be quick.
+	distantLimit = drainLimit + record.LongestHold
 	// startLimit is how long a stream that has just become due may take to show.
 	startLimit = 2 * time.Second
 	// switchTime is how long a slot may go on showing what it showed before.
 	switchTime = time.Second
+	// standbyTime is how long a newcomer may take to have a pair to her standby, if only the media can tell her of it.
+	standbyTime = 3 * time.Second
 	// guardTime is how long, by docs/promises.md, rooms stay on workers that have lost the store together.
 	guardTime = 3 * time.Second
 )
@@ -30,6 +34,10 @@ type gap struct {
 	paired bool
 	// charged is the part after the last injection to the room's worker, and after the store came back.
 	charged moment
+	// distant says that the sender or the viewer is.
+	distant bool
+	// keyed is when the later of the two finished her first handshake.
+	keyed moment
 }
 
 func (g gap) String() string { return fmt.Sprintf("%s for %v", g.what, ms(g.Length())) }
@@ -171,11 +179,19 @@ func (r *receiver) walk(from source, wanted span, captures []span) {
 		first, _ := slices.BinarySearch(arrivals, due.From)
 		after, _ := slices.BinarySearch(arrivals, due.To)
 		last := due.From
+		// A voice that was heard before a silence is no new stream.
+		spoke, again := r.sessions[from.person].spokeAgain[due.From]
+		resumed := again && first > 0 && arrivals[first-1] > spoke
+		if resumed {
+			r.tally["voices after a silence"]++
+		}
 		for i, at := range append(arrivals[first:after:after], due.To) {
 			// A shorter wait is the pace of the frames.
 			if at-last > 25*time.Millisecond {
-				wait := span{From: last, To: at}
-				r.judgeGap(gap{span: wait, what: what, paired: r.s.paired(wait) && r.sessions[from.person].paired(wait)}, i == 0)
+				wait, sender := span{From: last, To: at}, r.sessions[from.person]
+				g := gap{span: wait, what: what, paired: r.s.paired(wait) && sender.paired(wait), distant: r.s.Distant || sender.Distant}
+				g.keyed = max(r.s.keyedAt, sender.keyedAt)
+				r.judgeGap(g, i == 0 && !resumed)
 			}
 			last = at
 		}
@@ -228,6 +244,11 @@ func (r *receiver) judgeGap(g gap, starting bool) {
 				since = max(since, o.served)
 			}
 		}
+		crash := r.faults[last].From
+		needsSignalling := !g.paired || crash-g.keyed < standbyTime
+		if redialled, lost := r.redialledAfter(crash); lost && needsSignalling {
+			since = max(since, min(redialled, g.To))
+		}
 		since = max(since, min(r.heldUpUntil(g.span), g.To))
 		g.charged = g.To - since
 		if !starting || g.charged > recoveryLimit {
@@ -236,6 +257,9 @@ func (r *receiver) judgeGap(g gap, starting bool) {
 		return
 	}
 	check, limit := Bystander, drainLimit
+	if g.distant {
+		limit = distantLimit
+	}
 	if slices.ContainsFunc(r.outages, func(o outage) bool { return o.Overlaps(g.span) }) {
 		check = OutageMedia
 	}
@@ -264,7 +288,7 @@ func (r *receiver) charge(fault int, g gap) {
 	if longest, ok := r.gaps[fault][r.s]; !ok || g.charged > longest.charged {
 		r.gaps[fault][r.s] = g
 	}
-	if soon := r.faults[fault].Struck + 20*time.Millisecond; g.paired && g.From < soon && soon < g.To {
+	if soon := r.faults[fault].Struck + 20*time.Millisecond; g.paired && !g.distant && g.From < soon && soon < g.To {
 		r.pairedGaps[fault] = append(r.pairedGaps[fault], g.Length())
 	}
 }

@@ -21,6 +21,7 @@ type trial struct {
 	*Verdict
 	sessions []*session
 	rooms    map[string]*room
+	holes
 }
 
 // Judge checks everything.
@@ -42,6 +43,7 @@ func Judge(r *record.Record) *Verdict {
 		t.checkEffects(room)
 		t.checkNotices(room)
 	}
+	t.eachPerson(func(i int) { t.findKeyless(t.sessions[i]) })
 	t.eachPerson(func(i int) {
 		s := t.sessions[i]
 		t.checkFeed(s)
@@ -51,6 +53,7 @@ func Judge(r *record.Record) *Verdict {
 		t.checkMedia(s)
 		t.checkNominations(s)
 	})
+	t.checkHoles()
 	t.checkRecovery()
 	t.checkTakeoversWithoutGateways()
 	t.checkSecrets()

@@ -63,6 +63,17 @@ func (r *room) seenAt(position uint64) moment {
 	return r.seen[position]
 }
 
+// owesHistory reports that a position is surely too young to be dropped. It is seen after it commits, by as much as a
+// takeover takes, and by however long no client had news of the room before that, as while every gateway is down.
+func (r *room) owesHistory(position uint64, at moment) bool {
+	seen := r.seenAt(position)
+	if seen == never {
+		return false
+	}
+	lastNews := r.seenAt(r.seenBy(seen - recoveryLimit))
+	return at-lastNews < keptHistory
+}
+
 // event is what a feed shows for a position, or nil.
 func (r *room) event(position uint64) *signalpb.Event {
 	e := r.log[position]
@@ -112,9 +123,8 @@ func (t *trial) readLog(r *room) {
 		if known := max(r.seenBy(call.From), r.last); last < known {
 			t.fail(Durable, call.From, "the log of %s ends at %d, after it had reached %d", r.name, last, known)
 		}
-		// A position is seen after it commits, by as much as a takeover takes.
-		if dropped := r.seenAt(first - 1); first > 1 && dropped != never && call.To-dropped < keptHistory-recoveryLimit {
-			t.fail(History, call.From, "%s has already dropped position %d, first seen %v before", r.name, first-1, ms(call.To-dropped))
+		if first > 1 && r.owesHistory(first-1, call.To) {
+			t.fail(History, call.From, "%s has already dropped position %d, first seen %v before", r.name, first-1, ms(call.To-r.seenAt(first-1)))
 		}
 		r.last = max(r.last, last)
 	})

@@ -12,6 +12,12 @@ const (
 	parityBase, parityLength, parityMask = 2, 8, 12
 )
 
+// isParity takes a packet that may still be in RED.
+func (r *receiver) isParity(p packet, payload []byte) bool {
+	red := r.s.transport.GetVideoRedPayloadType()
+	return red != 0 && p.payloadType == red && len(payload) > 0 && uint32(payload[0]) == r.s.transport.GetParityPayloadType()
+}
+
 // keepForParity notes a packet that came in RED as parity counts it: without RED, and with a transport-wide sequence number of 0.
 func (r *receiver) keepForParity(p packet, epoch uint64, payload []byte) {
 	padding := make([]byte, len(p.body)-tagSize-1-len(payload))

@@ -27,6 +27,19 @@ func (t *trial) checkRekeys(s *session) {
 	}
 }
 
+// findKeyless needs both that a claim was allowed to drop somebody's keys, and that she was told that it had.
+func (t *trial) findKeyless(s *session) {
+	for _, e := range s.room.epochSpans {
+		if s.keyedAt < e.claimed && s.lostKeys(e.epoch) && t.dropsKeys(s.room, s.keyedBefore(e.claimed), e) {
+			keyless := span{From: e.claimed, To: s.until}
+			if next := slices.IndexFunc(s.rekeyed, func(at moment) bool { return at > e.claimed }); next >= 0 {
+				keyless.To = s.rekeyed[next]
+			}
+			s.keyless = append(s.keyless, keyless)
+		}
+	}
+}
+
 // dropsKeys reports whether a claim may drop keys that were agreed at some time.
 func (t *trial) dropsKeys(r *room, keyed moment, claim epochSpan) bool {
 	return t.unvouched(r, claim) || claim.cause != "drained" && t.wornOut(r, keyed, claim)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/audit/record"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // In each story, r is a restart of most store nodes, s one after which they compared no logs, t one in turn that made them
@@ -64,6 +65,42 @@ func TestKeysWearOutOnlyAtTheDocumentedLimits(t *testing.T) {
 		judged := &trial{Verdict: newVerdict(&record.Record{Faults: faults})}
 		if got := judged.wornOut(r, keyed, r.epochSpans[len(r.epochSpans)-1]); got != want {
 			t.Errorf("after %s the keys are worn out: %v", story, got)
+		}
+	}
+}
+
+// Most store nodes restart at 1 s, and the room then moves once a second from 10 s. Her last route is of its last epoch.
+func TestSomebodyNeedsAGatewayFromTheLossOfHerKeysUntilHerHandshake(t *testing.T) {
+	const s, ms = time.Second, time.Millisecond
+	for name, c := range map[string]struct {
+		moves     int
+		keyed     bool
+		handshake []moment
+		gap       span
+		paired    bool
+	}{
+		"her handshake ends the gap":       {16, false, []moment{28 * s}, span{From: 24900 * ms, To: 28100 * ms}, false},
+		"the stream ends before that":      {16, false, []moment{28 * s}, span{From: 24900 * ms, To: 27 * s}, false},
+		"she leaves before that":           {16, false, nil, span{From: 24900 * ms, To: 27 * s}, false},
+		"the gap ends before the claim":    {16, false, []moment{28 * s}, span{From: 22 * s, To: 24900 * ms}, true},
+		"it begins after her handshake":    {16, false, []moment{28 * s}, span{From: 28100 * ms, To: 31 * s}, true},
+		"the claim has kept her worn keys": {16, true, nil, span{From: 24900 * ms, To: 27 * s}, true},
+		"it had no right to drop them":     {15, false, []moment{28 * s}, span{From: 23900 * ms, To: 28100 * ms}, true},
+	} {
+		restart := record.Fault{Span: span{From: s, To: 2 * s}, Action: record.Kill, Role: record.Store, Node: "s1"}
+		other := restart
+		other.Node = "s2"
+		r, epoch := &room{epochSpans: []epochSpan{{epoch: 1}}}, uint64(1<<16)
+		for i := range c.moves {
+			epoch++
+			r.epochSpans = append(r.epochSpans, epochSpan{epoch: epoch, claimed: moment(10+i) * s})
+		}
+		told := &signalpb.ServerMessage{Epoch: epoch, Kind: &signalpb.ServerMessage_Route{Route: &signalpb.Route{Keyed: c.keyed}}}
+		person := &session{Person: &record.Person{}, room: r, until: 40 * s, rekeyed: c.handshake, messages: []message{{in: told}}}
+		judged := &trial{Verdict: newVerdict(&record.Record{Faults: []record.Fault{restart, other}})}
+		judged.findKeyless(person)
+		if person.paired(c.gap) != c.paired {
+			t.Errorf("%s: her standby could move her: %v", name, !c.paired)
 		}
 	}
 }

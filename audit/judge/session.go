@@ -30,9 +30,13 @@ type session struct {
 	requests map[uint64]*request
 	keys     [][]byte
 	// rekeyed is when it finished other handshakes, after its first packet.
-	rekeyed  []moment
+	rekeyed []moment
+	// keyless runs from each claim that dropped its keys to its next handshake.
+	keyless  []span
 	events   []*signalpb.Event
 	captures map[signalpb.Source][]span
+	// spokeAgain has the start of each capture that follows a silence, and gives that of the capture before.
+	spokeAgain map[moment]moment
 }
 
 // message is one WebSocket frame, in one direction or the other.
@@ -65,7 +69,7 @@ func (s *session) String() string { return s.Identity + " in " + s.Room }
 func (t *trial) readSession(p *record.Person) *session {
 	s := &session{
 		Person: p, joinedAt: never, keyedAt: never, until: t.End,
-		hangups: map[uint32]moment{}, requests: map[uint64]*request{}, captures: map[signalpb.Source][]span{},
+		hangups: map[uint32]moment{}, requests: map[uint64]*request{}, captures: map[signalpb.Source][]span{}, spokeAgain: map[moment]moment{},
 	}
 	// A packet shows that the keys have committed, and so that every later owner has them.
 	served := false
@@ -97,10 +101,14 @@ func (t *trial) readSession(p *record.Person) *session {
 			}
 		case record.Ended:
 			t.fail(CallKept, e.At, "%v lost its call: %s", s, e.Data)
+		case record.VoiceResumed:
+			s.spokeAgain[e.At] = s.captures[source][len(s.captures[source])-1].From
+			fallthrough
 		case record.CaptureStarted:
 			s.captures[source] = append(s.captures[source], span{From: e.At, To: t.End})
 		case record.CaptureStopped:
-			s.captures[source][len(s.captures[source])-1].To = min(e.At, t.End)
+			capture := &s.captures[source][len(s.captures[source])-1]
+			capture.To = min(capture.To, e.At)
 		case record.Vanished:
 			s.until, s.vanished = e.At, true
 		}

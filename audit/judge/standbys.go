@@ -47,18 +47,41 @@ func transportOf(check []byte) string {
 	return string(ufrag[:min(len(ufrag), idDigits)])
 }
 
-// checkTakeoversWithoutGateways looks at the workers that failed while every gateway was paused for another second. Three
+// withoutGateways returns when the first gateway came back, if some actions held all of them down throughout a span.
+func (v *Verdict) withoutGateways(during span, actions ...record.Action) (back moment, lost bool) {
+	const gateways = 3
+	down, back := 0, never
+	for _, g := range v.faults {
+		if g.Role == record.Gateway && slices.Contains(actions, g.Action) && g.Struck <= during.From && during.To < g.To {
+			down, back = down+1, min(back, g.To)
+		}
+	}
+	return back, down >= gateways
+}
+
+// redialledAfter returns when all clients must have signalling again, if every gateway was dead at some moment. A client backs off for up to 2 s.
+func (v *Verdict) redialledAfter(at moment) (redialled moment, lost bool) {
+	back, lost := v.withoutGateways(span{From: at, To: at}, record.Kill)
+	if !lost {
+		return 0, false
+	}
+	return back + recoveryLimit, true
+}
+
+// awaitedGateways reports a wait in which every gateway was killed, and that ended soon enough after their return.
+func (v *Verdict) awaitedGateways(wait span) bool {
+	return slices.ContainsFunc(v.faults, func(f record.Fault) bool {
+		redialled, lost := v.redialledAfter(f.Struck)
+		return lost && wait.Overlaps(span{From: f.From, To: redialled}) && wait.To <= redialled+recoveryLimit
+	})
+}
+
+// checkTakeoversWithoutGateways looks at the workers that failed while every gateway was down for another second. Three
 // quarters of the streams between people who use standbys must be back by then. Some people have only just joined.
 func (t *trial) checkTakeoversWithoutGateways() {
-	const gateways = 3
 	for i, f := range t.faults {
-		paused, woke := 0, never
-		for _, g := range t.faults {
-			if g.Role == record.Gateway && g.Action == record.Pause && g.Struck <= f.From && f.From+time.Second < g.To {
-				paused, woke = paused+1, min(woke, g.To)
-			}
-		}
-		if _, stormy := t.stormIn(f.Span); f.Role != record.Worker || paused < gateways || stormy || t.followsOutage(f.From) {
+		woke, lost := t.withoutGateways(span{From: f.From, To: f.From + time.Second}, record.Pause, record.Kill)
+		if _, stormy := t.stormIn(f.Span); f.Role != record.Worker || !lost || stormy {
 			continue
 		}
 		back := 0
@@ -74,27 +97,7 @@ func (t *trial) checkTakeoversWithoutGateways() {
 	}
 }
 
-// paired reports that somebody uses standbys, and kept her keys through a gap. New keys need signalling, and checkRekeys judges whether they were due.
+// paired reports that somebody uses standbys, and had keys all through a gap. New keys need signalling.
 func (s *session) paired(during span) bool {
-	return !s.IgnoresStandbys && !slices.ContainsFunc(s.rekeyed, func(at moment) bool { return during.Overlaps(span{From: at, To: at}) })
-}
-
-// followsOutage reports a time in which a takeover needs signalling: the 10 s after a store outage of over 2 s.
-// A worker may learn of the store's return a little later than the first client does.
-func (t *trial) followsOutage(at moment) bool {
-	const longOutage, catchUp = 2 * time.Second, 10 * time.Second
-	follows := func(o outage) bool {
-		long := o.served+failureTimeout-o.From > longOutage
-		return o.From < at && (at < o.served || long && at < o.served+catchUp)
-	}
-	// A node that is told to stop while another is down takes the quorum with it too.
-	for _, stopped := range t.faults {
-		for _, other := range t.faults {
-			bothDown := stopped.Role == record.Store && stopped.Action == record.Drain && takesDown(other) && other.Overlaps(stopped.Span)
-			if bothDown && other.Node != stopped.Node && follows(t.outageOf(common(stopped.Span, other.Span))) {
-				return true
-			}
-		}
-	}
-	return slices.ContainsFunc(t.outages, follows)
+	return !s.IgnoresStandbys && !slices.ContainsFunc(s.keyless, during.Overlaps)
 }

@@ -115,6 +115,10 @@ func (v *Verdict) missed(check Check, during span, excess, disk moment, text str
 		v.count("waits and refusals in a storm", 1)
 		return
 	}
+	if check == Available && v.awaitedGateways(during) {
+		v.count("waits while every gateway was dead", 1)
+		return
+	}
 	lag, stood := within(v.lags, during), within(v.stillestCore(during), during)
 	text = fmt.Sprintf("%s (a core stood still for %v, clients lagged %v, disk %v)", text, ms(stood), ms(lag), ms(disk))
 	v.add(Finding{check, during.From, text, max(stood, lag)+disk > excess})
@@ -136,6 +140,9 @@ func (v *Verdict) count(what string, n int) {
 	defer v.mu.Unlock()
 	v.tallies[what] += n
 }
+
+// Tally returns how many of something were looked at.
+func (v *Verdict) Tally(what string) int { return v.tallies[what] }
 
 // Print writes the tallies, the gaps of each fault, and the first findings of each check.
 func (v *Verdict) Print(out io.Writer) {

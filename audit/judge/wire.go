@@ -130,6 +130,8 @@ func (r *receiver) media(e record.Entry, p packet, keys []*direction) bool {
 			}
 			if d.inbound {
 				r.receive(d, e.At, p, index, payload, attempt == 0)
+			} else if r.isParity(p, payload) {
+				r.tally["parity packets from clients"]++
 			}
 			return true
 		}

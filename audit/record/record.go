@@ -62,10 +62,19 @@ type Person struct {
 	Moderate, FullFeed bool
 	// Straggles says that some of its RTP packets are held up, each way.
 	Straggles bool
-	Tape      Tape
+	// Distant says that its media has a round trip of DistantTrip.
+	Distant bool
+	Tape    Tape
 	// IgnoresStandbys marks those who stand for older clients. They need an ICE restart, and a drain's relay.
 	IgnoresStandbys bool
 }
+
+const (
+	// LongestHold is how long a straggler's packet may be held up.
+	LongestHold = 600 * time.Millisecond
+	// DistantTrip is over the 150 ms from which a path that loses packets gets parity.
+	DistantTrip = 160 * time.Millisecond
+)
 
 // Listening is a time in which an encoder's sound was due at a player.
 type Listening struct {

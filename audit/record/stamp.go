@@ -19,6 +19,9 @@ type Stamp struct {
 // StampSize is how much of a frame the stamp takes, with the codec's header before it.
 const StampSize = 28
 
+// Silence is what an Opus encoder with DTX makes of a frame that need not be sent.
+const Silence = "\x78"
+
 // Frame returns a frame of size bytes that starts as its codec's do, and ends in a checksum.
 func (s Stamp) Frame(size int) []byte {
 	b := make([]byte, size)

@@ -32,6 +32,8 @@ const (
 	CaptureStarted
 	CaptureStopped
 	Vanished
+	// VoiceResumed starts a capture that only a silence has parted from the last.
+	VoiceResumed
 )
 
 // Entry is one thing that happened at one client.

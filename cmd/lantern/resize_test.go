@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 )
 
 // The chart reads the running StatefulSet from Kubernetes. A copy of it reads one from a file.
@@ -22,11 +24,16 @@ func TestTheChartAddsStoreNodesOnlyOnceTheOthersKnowThem(t *testing.T) {
 	if err := os.CopyFS(deploy, os.DirFS("../../deploy")); err != nil {
 		t.Fatal(err)
 	}
+	write := func(name, text string) {
+		if err := os.WriteFile(filepath.Join(chart, name), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
 	template, err := os.ReadFile(filepath.Join(chart, "templates/store.yaml"))
 	if err != nil || !strings.Contains(string(template), lookup) {
 		t.Fatalf("the chart does not look the store up: %v", err)
 	}
-	writeExecutable(t, chart, "templates/store.yaml", strings.Replace(string(template), lookup, `.Files.Get "running.yaml" | fromYaml`, 1))
+	write("templates/store.yaml", strings.Replace(string(template), lookup, `.Files.Get "running.yaml" | fromYaml`, 1))
 	for _, c := range []struct {
 		when, peers, status string
 		refused             bool
@@ -36,7 +43,7 @@ func TestTheChartAddsStoreNodesOnlyOnceTheOthersKnowThem(t *testing.T) {
 		{"after the roll", "5", "updatedReplicas: 3, readyReplicas: 3", false},
 		{"when all have restarted, and wait for the new nodes", "5", "currentReplicas: 3", false},
 	} {
-		writeExecutable(t, chart, "running.yaml", `{metadata: {annotations: {peers: "`+c.peers+`"}}, spec: {replicas: 3}, status: {`+c.status+`}}`)
+		write("running.yaml", `{metadata: {annotations: {peers: "`+c.peers+`"}}, spec: {replicas: 3}, status: {`+c.status+`}}`)
 		out, err := exec.CommandContext(t.Context(), "helm", "template", chart, "--kube-version", "1.34.0", "--set", "store.peers=5,store.replicas=5").CombinedOutput()
 		if refused := strings.Contains(string(out), "first set only store.peers=5"); refused != c.refused || refused != (err != nil) {
 			t.Errorf("%s: %v\n%.300s", c.when, err, out)
@@ -58,8 +65,8 @@ esac
 
 func TestTheRollPassesOverTheBudgetOnlyForPodsThatAreLeaving(t *testing.T) {
 	tools := t.TempDir()
-	writeExecutable(t, tools, "kubectl", shrinkingStore)
-	writeExecutable(t, tools, "sleep", "#!/bin/sh\n")
+	clustertest.Script(t, tools, "kubectl", shrinkingStore)
+	clustertest.Script(t, tools, "sleep", "#!/bin/sh\n")
 	for dead, want := range map[string]int{"store-4": 3, "store-1": 0} {
 		roll := exec.CommandContext(t.Context(), "sh", "../../deploy/kubernetes/roll-store.sh")
 		roll.Env = append(os.Environ(), "PATH="+tools+":"+os.Getenv("PATH"), "DEAD="+dead)
@@ -67,12 +74,6 @@ func TestTheRollPassesOverTheBudgetOnlyForPodsThatAreLeaving(t *testing.T) {
 		if deleted := strings.Count(string(out), "deleted store-"); deleted != want || (err == nil) != (want > 0) {
 			t.Errorf("with %s dead, it deleted %d pods: %v\n%s", dead, deleted, err, out)
 		}
-	}
-}
-
-func writeExecutable(t *testing.T, folder, name, text string) {
-	if err := os.WriteFile(filepath.Join(folder, name), []byte(text), 0o700); err != nil {
-		t.Fatal(err)
 	}
 }
 

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"cmp"
-	"compress/gzip"
 	"context"
 	"errors"
 	"io"
@@ -11,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/klauspost/compress/gzip"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
@@ -22,11 +22,13 @@ import (
 const (
 	// A call is repeated for up to retryFor, which outlasts a change of a shard's leader or a restart of the shard.
 	retryFor, retryAfter = time.Minute, 250 * time.Millisecond
-	// callSize bounds a call's rooms. Their JSON may take six times as much, and a gateway takes 128 KiB.
-	callSize = 20 << 10
+	// partsAhead may wait to be compressed.
+	partsAhead = 4
+	// callSize bounds a call's rooms, since a gateway takes 128 KiB. With callsAtOnce it keeps a commit under a busy shard's usual limit.
+	callSize = 64 << 10
 	// logsInCall bounds those that need a commit each, so that the call ends in time.
 	logsInCall  = 16
-	callsAtOnce = 8
+	callsAtOnce = 6
 )
 
 // API makes a call of the admin API.
@@ -59,23 +61,43 @@ func count(into *adminpb.BackupContents, part *adminpb.BackupPart) {
 	}
 }
 
-// Write reads every shard into a file.
+// Write reads every shard into a file. It compresses one part while it waits for the next.
 func Write(ctx context.Context, api API, file io.Writer) (*adminpb.BackupContents, error) {
-	contents, packed := new(adminpb.BackupContents), gzip.NewWriter(file)
-	if _, err := io.WriteString(packed, magic); err != nil {
-		return nil, err
-	}
+	contents, fetched := new(adminpb.BackupContents), make(chan *adminpb.BackupPart, partsAhead)
+	both, ctx := errgroup.WithContext(ctx)
+	both.Go(func() error {
+		defer close(fetched)
+		return fetch(ctx, api, fetched)
+	})
+	both.Go(func() error {
+		packed := gzip.NewWriter(file)
+		if _, err := io.WriteString(packed, magic); err != nil {
+			return err
+		}
+		for part := range fetched {
+			if _, err := protodelim.MarshalTo(packed, part); err != nil {
+				return err
+			}
+			count(contents, part)
+		}
+		return packed.Close()
+	})
+	return contents, both.Wait()
+}
+
+func fetch(ctx context.Context, api API, into chan<- *adminpb.BackupPart) error {
 	for path := admin.BackupPath; ; {
 		part := new(adminpb.BackupPart)
 		if err := api.call(ctx, http.MethodGet, path, nil, part); err != nil {
-			return nil, err
+			return err
 		}
-		if _, err := protodelim.MarshalTo(packed, part); err != nil {
-			return nil, err
+		select {
+		case into <- part:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
-		count(contents, part)
 		if part.GetNextPage() == "" {
-			return contents, packed.Close()
+			return nil
 		}
 		path = admin.BackupPath + "?page=" + url.QueryEscape(part.GetNextPage())
 	}

@@ -65,7 +65,7 @@ func TestNoCallOfARestoreIsOverTheLimitOfABody(t *testing.T) {
 	var rooms atomic.Int32
 	_, err := Restore(t.Context(), func(_ context.Context, _, _ string, in, _ proto.Message) error {
 		rooms.Add(int32(len(in.(*adminpb.Restore).Rooms)))
-		if size := len(admin.JSON(in)); size > 128<<10 {
+		if size := proto.Size(in); size > 128<<10 {
 			return fmt.Errorf("a call has %d bytes", size)
 		}
 		return nil

@@ -3,12 +3,12 @@ package backup
 
 import (
 	"bufio"
-	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
 
+	"github.com/klauspost/compress/gzip"
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/lanternwork/lantern/proto/adminpb"

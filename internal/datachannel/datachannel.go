@@ -75,7 +75,7 @@ func New(cfg Config) *Association {
 
 // Receive takes a packet, which DTLS has authenticated. An error ends the association.
 func (a *Association) Receive(now time.Time, packet []byte) error {
-	if len(packet) <= commonHeader || be.Uint32(packet[4:]) != a.ownTag && packet[commonHeader] != typeInit {
+	if !a.Owns(packet) && !IsInit(packet) {
 		return nil
 	}
 	a.out.backoffs = 0 // The path is back, if it was gone.
@@ -183,6 +183,7 @@ func (a *Association) takeData(now time.Time, data *chunk) error {
 	r, c := &a.in, a.arrive(now, data)
 	if r.has(c.Tsn) || !r.fits(c) {
 		r.acks.urgent = true
+		r.takeRepeat(c.Tsn)
 		return nil
 	}
 	c.safe = c.safe || !a.Withholds //mutant:withhold-sack
@@ -193,7 +194,7 @@ func (a *Association) takeData(now time.Time, data *chunk) error {
 		a.cfg.ReceiveLossy(c.Data)
 		c.Data = nil
 	}
-	if !c.reliable && c.Protocol != protocolControl {
+	if !c.reliable && c.Protocol != protocolControl && c.Flags&flagEnd != 0 {
 		r.firstLossy = cmp.Or(r.firstLossy, c)
 	}
 	r.insert(c)
@@ -307,7 +308,7 @@ func (a *Association) Receiving() bool {
 // Send queues a message for the newest channel of a label, and reports whether there is one that can take it. It keeps the message.
 func (a *Association) Send(label string, message []byte) bool {
 	for _, c := range slices.Backward(a.channels) {
-		if c.Label == label && !a.leaping {
+		if c.Label == label && a.established && !a.leaping {
 			flags := uint32(0)
 			if label == a.cfg.Lossy {
 				flags = flagUnordered

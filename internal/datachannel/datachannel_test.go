@@ -343,6 +343,20 @@ func TestACrashLosesNothingThatHadComeBeyondAGap(t *testing.T) {
 	})
 }
 
+// The client drops a SACK that is behind one which it has had, and pion gives no lossy message up before it has sent all of it.
+func TestALargeLossyMessageAfterACrashHoldsNothingUp(t *testing.T) {
+	play(t, 1, func(r *rig) {
+		summary := r.server.Summary()
+		r.write(r.lossy, "is acknowledged beyond the mark")
+		r.run(time.Second)
+		r.succeed(summary)
+		r.write(r.lossy, strings.Repeat("x", 15_000))
+		r.write(r.reliable, "0")
+		r.run(15 * time.Second)
+		r.expect("the server", r.read, []string{"0"})
+	})
+}
+
 // script feeds chunks to a successor whose predecessor had settled through TSN 10, before the reliable message 4.
 type script struct {
 	*testing.T
@@ -430,6 +444,32 @@ func TestAGapThatNoPredecessorCanHaveSeenIsNeverGivenUp(t *testing.T) {
 	}
 	if err != nil || s.acked != 11 {
 		t.Errorf("it acknowledges %d (%v)", s.acked, err)
+	}
+}
+
+func TestARepeatedChunkPlacesASuccessorUnlessTheGapMayHoldAReliableOne(t *testing.T) {
+	for name, c := range map[string]struct {
+		before        func(*script) error
+		repeats, want uint32
+	}{
+		"two timeouts and a tail probe": {repeats: 3, want: 20},
+		"one fewer":                     {repeats: 2, want: 10},
+		"behind a lossy chunk":          {func(s *script) error { return s.data(15, 2, 0, flagsWhole|flagUnordered) }, 3, 20},
+		"behind a reliable chunk":       {func(s *script) error { return s.data(15, 0, 5, flagsWhole) }, 9, 10},
+		"within a reliable message":     {func(s *script) error { s.Withholds = false; return s.data(11, 0, 4, flagBegin) }, 9, 11},
+		"beyond any predecessor":        {func(s *script) error { return s.data(11, 2, 0, flagsWhole|flagUnordered) }, 9, 11},
+	} {
+		s := newScript(t)
+		var err error
+		if c.before != nil {
+			err = c.before(s)
+		}
+		for range 1 + c.repeats {
+			err = errors.Join(err, s.data(20, 2, 0, flagBegin|flagUnordered))
+		}
+		if err != nil || s.acked != c.want {
+			t.Errorf("%s: it acknowledges %d, and not %d (%v)", name, s.acked, c.want, err)
+		}
 	}
 }
 

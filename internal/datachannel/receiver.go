@@ -14,6 +14,8 @@ const (
 	// A predecessor may have acknowledged lossy chunks beyond a gap. So a gap that only lossy chunks
 	// follow is taken for those, once the client has been told of it lossyReports times and for lossyGapWait.
 	lossyReports, lossyGapWait = 128, 5 * time.Second
+	// oldestRepeats is more than a tail probe and one timeout. Every timeout repeats the client's oldest open chunk.
+	oldestRepeats = 3
 	// stuckWait is twice the longest that a client waits to repeat a chunk.
 	stuckWait = 2 * time.Minute
 )
@@ -28,6 +30,7 @@ type arrival struct {
 	at time.Time
 	// reliable says that it belongs to a message which waits to be read, and safe that it may be acknowledged.
 	reliable, safe bool
+	repeats        int
 }
 
 func compareTSN(a *arrival, tsn uint32) int { return int(int32(a.Tsn - tsn)) }
@@ -55,7 +58,7 @@ type receiver struct {
 	suspended bool
 	// inherited says that a process has crashed on the way, and seeking that it may have acknowledged more than received.
 	inherited, seeking bool
-	// firstLossy is the first such chunk to come here. None is ever repeated, so a predecessor has seen nothing after it.
+	// firstLossy is the first end of such a message to come here. None is ever repeated, so a predecessor has seen nothing after it.
 	firstLossy *arrival
 	// gapSince is when the reader began to wait for the first gap, or zero.
 	gapSince time.Time
@@ -182,18 +185,44 @@ func (r *receiver) pop() Mark {
 
 func (r *receiver) free() int { return max(window-r.bytes, 0) }
 
-// watchGap deals with a gap that a crash may have left open for good.
+// waitsAtGap reports that nothing but a gap holds the reader up, and that a crash may have left this open for good.
+func (r *receiver) waitsAtGap() bool {
+	return r.inherited && !r.suspended && len(r.early) > 0 && len(r.whole) == 0
+}
+
+// gapMayBeLossy reports that a predecessor may have acknowledged all of the first gap as lossy.
+func (r *receiver) gapMayBeLossy() bool {
+	withinReliable := r.partial != nil && r.partial.Stream == r.next>>16
+	return !withinReliable && (r.firstLossy == nil || after(r.firstLossy.Tsn, r.received))
+}
+
+// takeRepeat gives up the gaps before a chunk that the client keeps repeating, and whose SSN cannot place it.
+// A predecessor has acknowledged those, so the client drops this one's SACKs as old, and may be unable to send anything else.
+func (r *receiver) takeRepeat(tsn uint32) {
+	c := r.find(tsn)
+	if c == nil || !r.waitsAtGap() || !r.gapMayBeLossy() {
+		return
+	}
+	if first := r.firstReliable(); first != nil && !after(first.Tsn, tsn) {
+		return
+	}
+	c.repeats++
+	if c.repeats >= oldestRepeats {
+		r.skipThrough(tsn - 1)
+	}
+}
+
+// watchGap deals with a gap that stays open.
 func (r *receiver) watchGap(now time.Time) error {
-	if !r.inherited || r.suspended || len(r.early) == 0 || len(r.whole) > 0 {
+	if !r.waitsAtGap() {
 		r.gapSince = time.Time{}
 		return nil
 	}
 	lossyOnly := r.firstReliable() == nil
-	predecessors := r.firstLossy != nil && after(r.firstLossy.Tsn, r.received)
 	switch waited := now.Sub(r.gapSince); {
 	case r.gapSince.IsZero() || lossyOnly && r.seeking:
 		r.gapSince = now
-	case lossyOnly && predecessors && len(r.early) >= lossyReports && waited >= lossyGapWait:
+	case lossyOnly && r.gapMayBeLossy() && len(r.early) >= lossyReports && waited >= lossyGapWait:
 		r.skipThrough(r.early[0].Tsn - 1)
 	case !lossyOnly && now.Sub(r.firstReliable().at) >= stuckWait && waited >= stuckWait:
 		return errLost

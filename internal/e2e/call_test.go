@@ -62,12 +62,18 @@ func (c *call) await(problem func() error) {
 // awaitWithin does not count the time for which the machine stood still.
 func (c *call) awaitWithin(limit time.Duration, problem func() error) {
 	c.t.Helper()
+	c.check(c.problemAfter(limit, problem))
+}
+
+// problemAfter returns nil as soon as a problem has gone, or else what it is once the machine has run for the limit.
+func (c *call) problemAfter(limit time.Duration, problem func() error) error {
 	machine, began := standstill.Watch(c.t), time.Now()
 	for ; problem() != nil; time.Sleep(5 * time.Millisecond) {
 		if time.Since(began) > limit && machine.Elapsed() > limit {
-			c.check(problem())
+			return problem()
 		}
 	}
+	return nil
 }
 
 // dropsAfter is how long a worker must be held up before it drops what it had queued.

@@ -4,8 +4,10 @@ import (
 	"net/netip"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lanternwork/lantern/client"
+	"github.com/lanternwork/lantern/internal/sim/standstill"
 	"github.com/lanternwork/lantern/token"
 )
 
@@ -51,5 +53,25 @@ func TestSomebodyWithNoRouteToHerWorkerJoinsByItsStandby(t *testing.T) {
 	}
 	c.standsBy(eve)
 	eve.outlasts(owner.Kill, p.camera, p.microphone)
+	keptTheirKeys(t, eve)
+}
+
+func TestSomebodyWhoLosesHerRouteIsBackWithinTwoSeconds(t *testing.T) {
+	c := startCall(t, 2)
+	p, lost := c.pair(), new(lostRoute)
+	eve := c.join("eve", lost.option)
+	voice := eve.microphone()
+	eve.watch(0, p.camera, 0)
+	c.standsBy(eve)
+	owner, machine := eve.owner(), standstill.Watch(t)
+	lost.port.Store(uint32(owner.Media[0].Port()))
+	eve.plays(p.microphone, 0)
+	eve.plays(p.camera, 0)
+	p.bob.plays(voice, 0)
+	took := machine.Elapsed()
+	t.Logf("she saw, heard and was heard again after %v", took)
+	if took > 2*time.Second || eve.owner() != owner {
+		t.Errorf("that is too late, or the room has moved to %s", eve.owner().Name)
+	}
 	keptTheirKeys(t, eve)
 }

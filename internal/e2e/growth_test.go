@@ -176,7 +176,6 @@ func restoreBothShards(t *testing.T, ownerRunsOn bool, holder int, metadata stri
 	g.forget(name)
 	g.rooms("", "create", name, "--metadata", "new")
 	g.awaitLogIn(name, 1)
-	time.Sleep(time.Second) // The owner hands its room back only if a heartbeat has told it of a lost commit.
 
 	for _, node := range nodes {
 		g.check(node.Kill())

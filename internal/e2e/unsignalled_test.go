@@ -54,6 +54,28 @@ func TestThreeCrashesDarkenNobodyWhoseSignallingIsSilentlyLost(t *testing.T) {
 	c.crashThrice([]string{signalling.URL()}, signalling.Cut)
 }
 
+func TestACrashInAStoreOutageNeedsNoGateway(t *testing.T) {
+	for name, start := range map[string]func(*testing.T) *call{
+		"direct":  func(t *testing.T) *call { return startCall(t, 2) },
+		"relayed": startRelayedCall,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t)
+			p := c.pair()
+			if name == "direct" {
+				c.standsBy(p.ada, p.bob)
+			}
+			owner, store := p.bob.owner(), c.Process("s1")
+			c.check(c.Process("g1").Kill())
+			c.check(store.Pause())
+			time.Sleep(3 * time.Second) // After 2 s the log may be behind what the clients know.
+			c.check(owner.Kill())
+			p.bob.outlasts(store.Resume, p.camera, p.microphone)
+			keptTheirKeys(t, p.ada, p.bob)
+		})
+	}
+}
+
 func (c *call) crashThrice(gateways []string, loseSignalling func()) {
 	var heard [2]senders
 	joined := 0

@@ -48,9 +48,8 @@ func TestASummaryHasTheBytesThatAViewerGotThroughADrainAndACrash(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	// The stream is so thin that the least error which is logged, and a second of the stream, exceed 1%.
-	const allowed = 12_000
-	if miss := int64(s.GetUsage().GetDownlinkBytes()) - received.Load(); max(miss, -miss) > allowed || s.GetUsage().GetUplinkBytes() == 0 {
+	t.Logf("he got %d bytes, and is billed %d", received.Load(), s.GetUsage().GetDownlinkBytes())
+	if miss := int64(s.GetUsage().GetDownlinkBytes()) - received.Load(); max(miss, -miss) > received.Load()/100 || s.GetUsage().GetUplinkBytes() == 0 {
 		t.Errorf("he got %d bytes, and his summary has {%v}", received.Load(), s.Usage)
 	}
 }

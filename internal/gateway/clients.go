@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/gateway/socket"
+	"github.com/lanternwork/lantern/internal/livekit/rtc"
 )
 
 // clients is the set of open WebSockets. One sweep over it takes the place of a timer for each.
@@ -47,7 +48,7 @@ func (cs *clients) all() []*client {
 
 // sweep applies the timeouts until ctx ends, and then closes what is still open. While the gateway
 // is behind, a client's input may be waiting for its turn, so each timeout is longer by that wait.
-func (cs *clients) sweep(ctx context.Context, backlog backlog) {
+func (cs *clients) sweep(ctx context.Context, backlog backlog, livekit *rtc.Server) {
 	for {
 		select {
 		case <-time.After(socket.SweepEvery):
@@ -56,10 +57,12 @@ func (cs *clients) sweep(ctx context.Context, backlog backlog) {
 			for _, c := range cs.all() {
 				c.sweep(delay)
 			}
+			livekit.Sweep(delay)
 		case <-ctx.Done():
 			for _, c := range cs.all() {
 				c.Abandon()
 			}
+			livekit.Close()
 			return
 		}
 	}

@@ -37,9 +37,6 @@ func (g *gateway) command(ctx context.Context, m *clusterpb.Command, try *admin.
 	if outcome := reply.GetOutcome(); outcome != nil && (outcome.GetRejected().GetRetryAfterMs() == 0 || !try.Repeat) {
 		g.undecided.forget(call)
 	}
-	if try.Undated() && reply.GetOutcome().GetRejected().GetCode() == signalpb.Error_CODE_NOT_FOUND {
-		return refused(undatedRepeat()), nil
-	}
 	return reply, err
 }
 
@@ -104,12 +101,6 @@ func (g *gateway) outageOf(ctx context.Context, name string) error {
 
 func refused(why *signalpb.Error) *clusterpb.FromWorker {
 	return &clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Outcome{Outcome: room.Rejection(why)}}
-}
-
-// undatedRepeat takes the place of a refusal which says that the call's meeting is over, since that may be the running one.
-func undatedRepeat() *signalpb.Error {
-	const why = "the call's first try could not be dated, so it did nothing: if you still want it, make it again with a new key"
-	return &signalpb.Error{Code: signalpb.Error_CODE_CONFLICT, Message: why}
 }
 
 func tooManyAnswers() *signalpb.Error {

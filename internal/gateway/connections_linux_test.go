@@ -4,8 +4,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -20,8 +18,7 @@ import (
 
 // limitFiles starts the gateway again under a limit on open files.
 func (l *live) limitFiles(files int) {
-	script := filepath.Join(l.t.TempDir(), "limited")
-	must(l.t, os.WriteFile(script, fmt.Appendf(nil, "#!/bin/sh\nulimit -n %d\nexec '%s' \"$@\"\n", files, clustertest.Binary(l.t)), 0o700))
+	script := clustertest.Script(l.t, l.t.TempDir(), "limited", fmt.Sprintf("#!/bin/sh\nulimit -n %d\nexec '%s' \"$@\"\n", files, clustertest.Binary(l.t)))
 	g := l.Process("g1")
 	g.SetBinary(script)
 	must(l.t, g.Kill())

@@ -6,22 +6,49 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/tick"
 )
 
-// RunBehind is Run for a gateway whose clients seem to wait for longer than they do.
-func RunBehind(ctx context.Context, cfg Config, extra *atomic.Int64) error {
+// RunBehind is Run for a gateway whose clients seem to wait for longer than they do. A value in longTurn holds up one turn of a link.
+func RunBehind(ctx context.Context, cfg Config, extra, longTurn *atomic.Int64) error {
 	return run(ctx, cfg, func(ctx context.Context, listener net.Listener) (network, error) {
 		n, err := openNetwork(ctx, listener)
 		if jam, ok := listener.(Jammed); ok {
 			n.listener = Jammed{tick.Unpolled(jam.Listener), jam.Delay}
 		}
+		n.dialer = slowDialer{n.dialer, longTurn}
 		actual := n.backlog
 		n.backlog = func() (int, time.Duration) {
 			waiting, delay := actual()
 			return waiting, delay + time.Duration(extra.Load())
 		}
 		return n, err
+	})
+}
+
+type slowDialer struct {
+	link.Dialer
+	longTurn *atomic.Int64
+}
+
+func (d slowDialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := d.Dialer.DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return slowStream{conn.(tick.Stream), d.longTurn}, nil
+}
+
+type slowStream struct {
+	tick.Stream
+	longTurn *atomic.Int64
+}
+
+func (s slowStream) Drive(serve func()) {
+	s.Stream.Drive(func() {
+		time.Sleep(time.Duration(s.longTurn.Swap(0)))
+		serve()
 	})
 }
 

@@ -178,6 +178,37 @@ func TestACrowdIsJudgedByTheRoomAndNotByOneGatewaysShare(t *testing.T) {
 	})
 }
 
+func TestJoinsLingerLongerThanOtherNews(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		c, s := r.enter("r", 1)
+		position := uint64(10)
+		tell := func(event *signalpb.Event) {
+			position++
+			event.Position = position
+			s.send(&clusterpb.FromWorker{Audience: 1500, Kind: &clusterpb.FromWorker_Delivery{Delivery: &clusterpb.Delivery{Position: position, Event: marshal(event)}}})
+		}
+		join := func() {
+			tell(&signalpb.Event{Kind: &signalpb.Event_Joined{Joined: &signalpb.Participant{Id: uint32(position)}}})
+		}
+		began := time.Now()
+		for range 9 {
+			join()
+			time.Sleep(40 * time.Millisecond)
+		}
+		c.feedTo(position)
+		if took := time.Since(began); c.feeds != 1 || took > 410*time.Millisecond {
+			t.Errorf("the joins came in %d feeds, after %v", c.feeds, took)
+		}
+		began = time.Now()
+		join()
+		tell(&signalpb.Event{Kind: &signalpb.Event_Published{Published: &signalpb.Track{}}})
+		c.feedTo(position)
+		if took := time.Since(began); took > 160*time.Millisecond {
+			t.Errorf("a track waited behind a join for %v", took)
+		}
+	})
+}
+
 func TestRoutesCarryShortTURNCredentialsThatAreRenewed(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
 		const shared, url = "a secret that coturn has too", "turn:relay.example:3478"

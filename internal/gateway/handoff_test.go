@@ -10,6 +10,20 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
+func TestAHandoffCarriesNoSSRCOfEarlierKeys(t *testing.T) {
+	inRig(t, 2, func(t *testing.T, r *rig) {
+		c, old := r.enter("r", 5, 900)
+		for _, keyed := range []bool{false, true} {
+			old.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Route{Route: &signalpb.Route{Ssrcs: []uint32{100}, Keyed: keyed}}})
+			c.next()
+		}
+		r.store.move([]string{"r"}, r.workers[1])
+		if got := r.workers[1].next().GetAttach().GetSsrcs(); !slices.Equal(got, []uint32{100}) {
+			t.Errorf("the successor is told of %v", got)
+		}
+	})
+}
+
 func TestHandoffCarriesThePositionAndTheHighestSSRCs(t *testing.T) {
 	inRig(t, 2, func(t *testing.T, r *rig) {
 		c, old := r.enter("r", 5, 100, 200)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net"
 	"time"
 
@@ -16,6 +17,7 @@ type network struct {
 	listener net.Listener
 	dialer   link.Dialer
 	backlog  backlog
+	task     func(serve func()) (wake func())
 }
 
 // backlog returns how many connections wait to be served, and for how long the first has.
@@ -25,14 +27,14 @@ func openNetwork(ctx context.Context, listener net.Listener) (network, error) {
 	sockets, ok := listener.(*net.TCPListener)
 	if !ok { // A network in memory has no sockets to poll.
 		idle := func() (int, time.Duration) { return 0, 0 }
-		return network{tick.Unpolled(listener), tick.UnpolledDialer{Inner: link.DialerOf(ctx)}, idle}, nil
+		return network{tick.Unpolled(listener), tick.UnpolledDialer{Inner: link.DialerOf(ctx)}, idle, tick.UnpolledTask}, nil
 	}
-	if err := tcp.LimitSegments(sockets); err != nil {
+	if err := errors.Join(tcp.LimitSegments(sockets), tcp.AnswerInPlaceOfAcks(sockets)); err != nil {
 		return network{}, err
 	}
 	poller, err := tick.Start(ctx)
 	if err != nil {
 		return network{}, err
 	}
-	return network{poller.Listener(sockets), poller, poller.Backlog}, nil
+	return network{poller.Listener(sockets), poller, poller.Backlog, poller.Task}, nil
 }

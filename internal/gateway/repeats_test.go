@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/lanternwork/lantern/internal/gateway/admin"
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -176,9 +177,9 @@ func TestATryThatNoClockCouldDateReachesNoLaterMeeting(t *testing.T) {
 			go func() { answer <- end() }()
 			s := r.workers[0].next()
 			early := began.Sub(time.UnixMicro(s.GetCommand().GetFirstTriedUs()))
-			s.decide(rejected(signalpb.Error_CODE_NOT_FOUND, "the call is for an earlier meeting"))
+			s.decide(rejected(signalpb.Error_CODE_NOT_FOUND, "as the room has told an earlier repeat"))
 			refused, _ := errors.AsType[*admin.Error](take(t, answer))
-			if dated && (early.Abs() > time.Second || refused.Status != http.StatusNotFound) || !dated && (early < 24*time.Hour || refused.Status != http.StatusConflict) {
+			if dated && early.Abs() > time.Second || !dated && early < room.UndatedAge-time.Hour || refused.Status != http.StatusNotFound {
 				t.Errorf("under %q the try is dated %v early, and the repeat gets %+v", key, early, refused)
 			}
 		}

@@ -49,6 +49,8 @@ type rig struct {
 	noticesDue bool
 	// behind is added to how long the gateway finds its clients waiting.
 	behind atomic.Int64
+	// longTurn holds up the next turn of a link to a worker.
+	longTurn atomic.Int64
 	// url and stop are those of the newest gateway.
 	url  string
 	stop func()
@@ -100,7 +102,7 @@ func (r *rig) startGateway(options ...func(*gateway.Config)) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		if err := gateway.RunBehind(ctx, cfg, &r.behind); err != nil {
+		if err := gateway.RunBehind(ctx, cfg, &r.behind, &r.longTurn); err != nil {
 			r.t.Error(err)
 		}
 	}()

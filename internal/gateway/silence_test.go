@@ -59,6 +59,19 @@ func TestASmallFleetsSilentWorkerIsReportedAtOnce(t *testing.T) {
 	})
 }
 
+// A large room's news can keep a link's turn going for long, and does so on every gateway at once.
+func TestAGatewayThatIsNotReadingALinkDoesNotBlameItsWorker(t *testing.T) {
+	inRig(t, 3, func(t *testing.T, r *rig) {
+		time.Sleep(time.Second)
+		r.store.reportsWithin(time.Second)
+		r.longTurn.Store(int64(2 * time.Second))
+		if reports := r.store.reportsWithin(3 * time.Second); len(reports) > 0 {
+			t.Errorf("the store was told %v", reports[0])
+		}
+		r.lostWithin(t, 325*time.Millisecond, r.workers...)
+	})
+}
+
 func TestAWorkerThatIsSendingIsSeldomAsked(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
 		c, s := r.enter("r", 1)

@@ -127,10 +127,10 @@ func (w *Observer) Opened(now time.Time, hello *clusterpb.Hello) {
 	}
 	x.links++
 	x.Closed = false
-	// A link is no sign that the forwarding loops run, except that a
-	// newcomer needs time for its first heartbeat.
+	// A link is no sign that the forwarding loops run, except that a newcomer needs time for its
+	// first heartbeat. That follows the answer to its hello, and its round trip is not known yet.
 	if x.Heartbeat == nil {
-		x.hear(now)
+		x.heard, x.due = now, now.Add(MaxTimeout) //mutant:newcomer-distance
 	}
 }
 
@@ -156,6 +156,15 @@ func (w *Observer) Doubt(now time.Time, id uint64) {
 	// A heartbeat that has just come answers the question, and must not be followed by a verdict.
 	if x := w.find(id); x != nil && now.Sub(x.heard) > doubtAfter && x.ask(now.Add(-doubtAfter)) {
 		x.wanted = true
+	}
+}
+
+// AskAll begins a term. A follower is sent heartbeats rarely, and a worker may have died with the last leader and with its own observers.
+func (w *Observer) AskAll(now time.Time) {
+	for _, x := range w.watched {
+		if x.Heartbeat != nil && x.ask(now) { //mutant:new-leader-asks
+			x.wanted = true
+		}
 	}
 }
 

@@ -103,6 +103,7 @@ func (m *Monitor) weighGateways() {
 		blind[gateway] = s
 	}
 	e.blind = blind
+	e.blackout.Track(m.now, len(blind) > 0 && e.allBlind())
 	for _, w := range m.workers {
 		w.outOfReach = w.unlinked.Holds()
 		if w.outOfReach && !e.allBlind() {
@@ -194,6 +195,9 @@ func (m *Monitor) Blind(gateway string) bool {
 	blind := m.evidence.blind[gateway]
 	return blind.Lasted(m.now, CutOffAfter) && !m.evidence.allBlind()
 }
+
+// AllBlind reports whether there are gateways, and all have long lost every worker.
+func (m *Monitor) AllBlind() bool { return m.evidence.blackout.Lasted(m.now, CutOffAfter) }
 
 // LostPeople counts the worker's people, in every shard, who say that they cannot reach it.
 func (w *Worker) LostPeople() int { return w.lostPeople }

@@ -14,6 +14,13 @@ func (w *Worker) starved() bool {
 	return w.Heartbeat.GetLoad() >= starvedLoad || w.Heartbeat.GetStutters()
 }
 
+// AsStarvedAs reports that both workers are starved, and that the other does not stand still for much longer.
+// To move a room here from there would only be more work for both.
+func (w *Worker) AsStarvedAs(other *Worker) bool {
+	otherIsWorse := other.Heartbeat.GetStutters() && other.Heartbeat.GetStallMs() >= worseFactor*w.Heartbeat.GetStallMs()
+	return w.starved() && other.starved() && !otherIsWorse
+}
+
 // starvedWithTheRest reports that a worker is starved, and so are at least half of those that could take its rooms.
 // Its silence is then likelier a stall than a crash, and moving its rooms would only add to what the next has to do.
 func (w *Worker) starvedWithTheRest() bool {
@@ -34,5 +41,5 @@ func (w *Worker) starvedWithTheRest() bool {
 
 // mayOnlyBeStarved reports that a suspect's silence is still short enough for a starved fleet to explain.
 func (w *Worker) mayOnlyBeStarved() bool {
-	return w.Suspect() && !w.Closed && w.Silence < StarvedFailAfter && w.starvedWithTheRest()
+	return w.Suspect() && !w.Closed && w.Silence < StarvedFailAfter && w.starvedWithTheRest() //mutant:starved-fleet
 }

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"sync"
@@ -65,6 +66,8 @@ type Probes struct {
 	Suspects []uint64
 	// Alarm means that a worker has just become Suspected or Overdue.
 	Alarm bool
+	// Overdue is the least Timeout of the Overdue workers that own rooms, or 0 if there is none.
+	Overdue time.Duration
 	// Rest is how long the next call can wait, if no report comes.
 	Rest time.Duration
 }
@@ -122,6 +125,9 @@ func (w *Observer) Probe(now time.Time) Probes {
 		}
 		x.timeAnswer(now)
 		began := x.assess(now, habit, &probes)
+		if x.Overdue && x.owner {
+			probes.Overdue = min(cmp.Or(probes.Overdue, x.Timeout), x.Timeout)
+		}
 		every := ProbeEvery
 		switch late := now.Sub(x.due); {
 		case x.Suspected && now.Sub(x.suspectedSince) < MaxTimeout:
@@ -169,7 +175,10 @@ func (x *watched) assess(now time.Time, habit func() time.Duration, probes *Prob
 	since := x.silentSince(now)
 	if since.IsZero() || now.Sub(since) < SuspectAfter {
 		x.alive()
-		x.Missed = x.missed(now)
+		since, x.Missed = x.missed(now)
+		if x.Missed && x.ask(since) { //mutant:missed-is-due
+			probes.Ping = append(probes.Ping, x.ID)
+		}
 		return false
 	}
 	began = !x.Suspected
@@ -204,14 +213,16 @@ func (x *watched) silentSince(now time.Time) time.Time {
 	return spell.Later(starts[needed-1], x.lastSign())
 }
 
-// missed reports whether an observer's word has stood for as long as two probes take.
-func (x *watched) missed(now time.Time) bool {
+// missed reports whether an observer's word has stood for as long as two probes take, and since when.
+func (x *watched) missed(now time.Time) (since time.Time, missed bool) {
+	since = now
 	for _, s := range x.silences {
-		if x.answers(now) && now.Sub(spell.Later(s.since, x.lastSign())) >= 2*lateBy {
-			return true
+		if s.since.Before(since) {
+			since = s.since
 		}
 	}
-	return false
+	since = spell.Later(since, x.lastSign())
+	return since, x.answers(now) && now.Sub(since) >= 2*lateBy
 }
 
 // answers reports whether this node's probes lately got through to the worker.

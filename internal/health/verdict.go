@@ -88,11 +88,15 @@ type evidence struct {
 	began     time.Time
 	observers map[string]suspicionReport
 	gateways  int
+	// blackout is for how long every gateway has been blind.
+	blackout spell.Spell
 	// noGatewaysAt is when the leader was last sure that there is none.
 	noGatewaysAt time.Time
 	// blind has the gateways that have lost every worker that the store hears.
 	blind      map[string]spell.Spell
 	guardUntil time.Time
+	// manyQuietAt is when many workers were last quiet at once. An outage begins the guard without that.
+	manyQuietAt time.Time
 	// unguarded has the workers that the guard does not cover.
 	unguarded []*Worker
 }
@@ -112,6 +116,9 @@ func (m *Monitor) Guard(now time.Time) { m.evidence.guardUntil = now.Add(GuardLi
 
 // Guarded reports that no worker fails unless the gateways have lost it too.
 func (m *Monitor) Guarded() bool { return m.evidence.guarded(m.now) }
+
+// ManyQuiet reports that many workers have just been quiet at once.
+func (m *Monitor) ManyQuiet() bool { return m.now.Sub(m.evidence.manyQuietAt) < GuardLinger }
 
 func (e *evidence) guarded(now time.Time) bool { return now.Before(e.guardUntil) }
 
@@ -177,7 +184,7 @@ func (m *Monitor) judge(quorum int) {
 		quiet += late
 	}
 	if doubted > 0 && mass(quiet, fleet+justFailed) {
-		m.evidence.guardUntil = m.now.Add(GuardLinger)
+		m.evidence.guardUntil, m.evidence.manyQuietAt = m.now.Add(GuardLinger), m.now
 	}
 	m.evidence.unguarded = m.lostSeparately()
 

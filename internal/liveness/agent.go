@@ -44,6 +44,8 @@ type Agent struct {
 	TakeDelay func() time.Duration
 	// Report sends a Silence to every store node. It must not block.
 	Report func(*clusterpb.Silence)
+	// Readings takes a datagram of that kind. It must not block, or keep the datagram.
+	Readings func(datagram []byte)
 	// Rest sleeps between ticks. It may return early.
 	Rest func(time.Duration)
 	// FirstTick is when the ticks begin, or zero for at once.
@@ -123,6 +125,8 @@ func (a *Agent) tick(socket Socket) {
 			a.subjects.hear(arrival(d, now), h)
 		} else if healthy && isProbeFor(a.Worker, d.Data) {
 			socket.Queue(d.Path(), appendAnswer(socket.Buffer(), d.Data))
+		} else if len(d.Data) > 0 && d.Data[0] == KindReadings {
+			a.Readings(d.Data)
 		}
 	})
 	socket.Flush()

@@ -21,6 +21,8 @@ const (
 	kindProbe
 	// An answer is the probe, sent back with this kind.
 	kindAnswer
+	// KindReadings shares the port, and belongs to package readings.
+	KindReadings
 )
 
 const (

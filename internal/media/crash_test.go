@@ -3,6 +3,8 @@ package media_test
 import (
 	"testing"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/media/feedback"
 )
 
 // These links carry the lowest layer at half its frame rate.
@@ -117,5 +119,40 @@ func TestAViewerCanAskForTheFirstVideoPacketAfterACrash(t *testing.T) {
 	key := viewer.from(camera)[0]
 	if viewer.got[key.SSRC].packets[uint64(key.SequenceNumber)-1] == nil {
 		t.Error("no packet before the keyframe would show its loss")
+	}
+}
+
+// No hole shows her the loss, and her request at the jump crosses the keyframe.
+func TestAViewerWhoLosesASuccessorsFirstPacketsIsSentThemAgain(t *testing.T) {
+	for layer := range uint32(len(hd)) {
+		c := newCall(1)
+		v, publisher := c.join(0), c.join(0).publish(false, false)
+		v.watch(0, publisher, layer)
+		c.run(2 * time.Second)
+		v.down.Loss, v.patient = 1, true
+		c.handOff(false)
+		for c.run(ms); publisher.keyframes == 0; {
+			c.run(ms)
+		}
+		c.run(80 * ms)
+		v.down.Loss = 0
+		c.run(400 * ms)
+		if tile := v.tiles()[0]; tile.usable == 0 || publisher.keyframes > 0 {
+			t.Errorf("layer %d: %+v, and %d more keyframes", layer, tile, publisher.keyframes)
+		}
+	}
+}
+
+func TestSomebodyWithNoMediaSoonHearsAnOwnerWhoseFirstFlightWasLost(t *testing.T) {
+	s := newStudio(t)
+	listener, reports := s.join(0), 0
+	s.wait(time.Second)
+	listener.cutOff = true
+	s.crash(100 * ms)
+	listener.cutOff, listener.onControl = false, func(feedback.Packet) { reports++ }
+	listener.member.Arrive(s.now)
+	s.wait(60 * ms)
+	if reports != 1 {
+		t.Errorf("%d reports came in 60 ms", reports)
 	}
 }

@@ -1,8 +1,11 @@
 package media_test
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/media/linktest"
 )
 
 // Each jam follows a probe that passed, as a policer's losses do.
@@ -26,6 +29,46 @@ func TestATileIsBackSoonAfterEachOfSeveralJams(t *testing.T) {
 				t.Errorf("after jam %d of %+v, the tile stayed still for %v on a free link", round+1, jam, still)
 			}
 		}
+	}
+}
+
+// Light video has little to give up, so any cut of the estimate pauses tiles.
+func TestTilesAreBackWithinASecondOfAJamThatPasses(t *testing.T) {
+	jams := map[string]func(link *linktest.Link, passed time.Duration){
+		"heavy loss": func(link *linktest.Link, _ time.Duration) { link.Loss = 0.6 },
+		"another's queue that fills and spills": func(link *linktest.Link, passed time.Duration) {
+			link.Delay = 40*ms + min(passed*6/10, 150*ms)
+			if passed > 200*ms {
+				link.Loss = 0.4
+			}
+		},
+	}
+	for name, jam := range jams {
+		t.Run(name, func(t *testing.T) {
+			linktest.EachSeed(t, seeds, func(t *testing.T, seed uint64) {
+				c := newCall(seed)
+				v := c.join(0)
+				v.down.InOrder = true
+				for slot, layer := range chosen {
+					p := c.join(0)
+					p.rates = cameras[0]
+					v.watch(slot, p.publish(slot == 0 && seed%2 == 0, false), uint32(layer))
+				}
+				for round := range 5 {
+					c.run(3 * time.Second)
+					for passed, length := 0*ms, time.Duration(200+c.random.IntN(1300))*ms; passed < length; passed += 10 * ms {
+						jam(&v.down, passed)
+						c.run(10 * ms)
+					}
+					v.down.Loss, v.down.Delay = 0, 40*ms
+					c.run(time.Second)
+					c.run(200 * ms)
+					if slices.ContainsFunc(v.tiles(), func(t tile) bool { return t.usable == 0 }) {
+						t.Errorf("a second after jam %d the tiles are %+v, and %v are paused", round+1, v.tiles(), v.member.Paused())
+					}
+				}
+			})
+		})
 	}
 }
 

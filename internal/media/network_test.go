@@ -229,3 +229,26 @@ func TestSheddingTakesLayersFromTheTopAndGivesThemBack(t *testing.T) {
 		}
 	}
 }
+
+// Loss starts most tiles on a lower layer, and jitter lets a keyframe's second packet overtake its first.
+func TestTilesReturnToTheirLayersAtTheFirstKeyframeAfterACrash(t *testing.T) {
+	const calls, mostLate = 30, 4
+	late := 0
+	for seed := range uint64(calls) {
+		c, v := meeting(seed, 0.02, true)
+		c.run(time.Second)
+		c.checkpoint()
+		for _, p := range c.peers {
+			p.up.Jitter = 3 * ms
+		}
+		c.handOff(false)
+		c.run(1500 * ms)
+		if layers, _, _ := v.summary(); !slices.Equal(layers, chosen) {
+			late++
+		}
+	}
+	t.Logf("%d of %d viewers had a tile on another layer", late, calls)
+	if late > mostLate {
+		t.Errorf("that is more than %d", mostLate)
+	}
+}

@@ -305,3 +305,58 @@ func TestAChangeOfLayerTakesNoKeyframeThatTheViewerHasPassed(t *testing.T) {
 		t.Error("the layer has not changed")
 	}
 }
+
+// A viewer who got that frame, and lost the keyframe with the same id, would decode the new layer from the old.
+func TestAFrameThatIsRepairedAfterAChangeOfLayerTakesNoOtherFramesID(t *testing.T) {
+	repairAfterAChangeOfLayer(t, func(*studio) {})
+}
+
+func TestAFrameThatIsRepairedAfterAChangeOfLayerAndADrainTakesNoOtherFramesID(t *testing.T) {
+	repairAfterAChangeOfLayer(t, (*studio).drain)
+}
+
+func repairAfterAChangeOfLayer(t *testing.T, meanwhile func(*studio)) {
+	const lost = 20
+	s := newStudio(t)
+	publisher, viewer := s.join(0), s.join(0)
+	layers := publisher.publishLayers(signalpb.Source_SOURCE_CAMERA, vp8Camera, 2)
+	viewer.watch(0, layers[0])
+	var repair []byte
+	for frame := range 30 {
+		for _, l := range layers {
+			key := frame == 0 || frame == lost+1 && l.layer == 1
+			payload := append(vp8Packet(true, key, uint16(frame), 0, 100), byte(l.layer), byte(frame))
+			datagram := l.next(rtp.Header{Timestamp: s.ticks(90), Marker: true}, payload)
+			if frame == lost && l.layer == 0 {
+				repair, datagram = datagram, l.next(rtp.Header{}, nil)
+				viewer.watch(0, layers[1])
+			}
+			publisher.send(datagram)
+		}
+		s.wait(33 * ms)
+		if frame == lost+2 {
+			meanwhile(s)
+			publisher.send(repair)
+		}
+	}
+	frames := map[uint16][2]byte{}
+	for _, stream := range viewer.got {
+		for _, p := range stream.packets {
+			payload := p.Payload
+			if len(payload) < 100 {
+				continue
+			}
+			if p.PayloadType == vp8RTX {
+				payload = payload[2:]
+			}
+			id, frame := binary.BigEndian.Uint16(payload[2:]), [2]byte(payload[len(payload)-2:])
+			if other, taken := frames[id]; taken && other != frame {
+				t.Errorf("frame %d of layer %d has the picture id of frame %d of layer %d", frame[1], frame[0], other[1], other[0])
+			}
+			frames[id] = frame
+		}
+	}
+	if len(frames) != 29 {
+		t.Errorf("%d frames came", len(frames))
+	}
+}

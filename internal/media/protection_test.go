@@ -167,6 +167,19 @@ func TestALossyViewersFirstKeyframeAfterACrashHasParity(t *testing.T) {
 	}
 }
 
+// The log knows nothing of a newcomer's losses.
+func TestADistantViewersFirstKeyframeAfterACrashHasParity(t *testing.T) {
+	p, viewer := audience(t, takesParity)
+	p.outlive(400 * ms)
+	viewer.member.MeasureRoundTrip(220 * ms)
+	p.run(100 * ms)
+	p.keyframe = true
+	p.run(time.Second)
+	if got := len(viewer.checkParity()); got != 1 {
+		t.Errorf("she got %d parity packets", got)
+	}
+}
+
 // unwrap takes RED off a packet, and returns the one that it brings back, if any. Parity leaves no payload.
 func (s *inbound) unwrap(packet *rtp.Packet, plain []byte) *rtp.Packet {
 	at, mends := index.Extend(s.highest, packet.SequenceNumber), isParity(packet)

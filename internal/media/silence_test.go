@@ -65,19 +65,24 @@ func TestAMicrophoneThatHoldsOnlyNoiseIsNotForwardedAndLosesNoSyllable(t *testin
 	a.liveKit.checkOrder()
 }
 
+// A successor has never heard her microphone's noise.
+func TestAWhisperThatACrashInterruptsGoesOn(t *testing.T) {
+	a, whisper := newQuietRoom(t), func() uint8 { return 60 }
+	a.send(200, 20*ms, func() uint8 { return 70 })
+	a.send(10, 20*ms, whisper)
+	a.crash(100 * ms)
+	if got := a.got(func() { a.send(20, 20*ms, whisper) }); got != "20 20 20" {
+		t.Errorf("of its last 20 packets, the listeners got %s", got)
+	}
+}
+
 func TestAShortSilenceLeavesNoHoleThatLooksLikeALoss(t *testing.T) {
 	a := newQuietRoom(t)
 	for silent := 95; silent < 115; silent++ {
 		a.send(5, 20*ms, func() uint8 { return 30 })
 		a.send(silent, 20*ms, func() uint8 { return 127 })
 	}
-	for name, g := range map[string]*guest{"talker slots": a.plain, "LiveKit": a.liveKit} {
-		for _, packets := range g.media() {
-			if span := packets[len(packets)-1].SequenceNumber - packets[0].SequenceNumber; int(span) != len(packets)-1 {
-				t.Errorf("a listener with %s got %d packets, whose numbers span %d", name, len(packets), span)
-			}
-		}
-	}
+	a.checkNoHoles(t)
 }
 
 // With DTX a silent sender's clock runs on, and it sends a packet every 400 ms.
@@ -99,6 +104,29 @@ func TestASilentSenderHoldsThroughACrashAndItsPacketsCannotBeReplayed(t *testing
 			a.send(restsAfter, 400*ms, rest)
 			if got := a.got(func() { a.send(50, 20*ms, speech) }); got != "50 50 50" || a.microphone.member.NeedsKeys(a.now) {
 				t.Errorf("with a crash %v after a packet, and %d more at rest, the listeners got %s of her next 50", phase, restsAfter, got)
+			}
+		}
+	}
+}
+
+func TestADrainInASilenceLeavesNoHoleThatLooksLikeALoss(t *testing.T) {
+	speech, rest := func() uint8 { return 30 }, func() uint8 { return 127 }
+	for rests := range 12 {
+		a := newQuietRoom(t)
+		a.send(20, 20*ms, speech)
+		a.send(rests, 400*ms, rest)
+		a.drain()
+		a.send(20, 20*ms, speech)
+		a.checkNoHoles(t)
+	}
+}
+
+func (a quietRoom) checkNoHoles(t *testing.T) {
+	t.Helper()
+	for name, g := range map[string]*guest{"talker slots": a.plain, "LiveKit": a.liveKit} {
+		for _, packets := range g.media() {
+			if span := packets[len(packets)-1].SequenceNumber - packets[0].SequenceNumber; int(span) != len(packets)-1 {
+				t.Errorf("a listener with %s got %d packets, whose numbers span %d", name, len(packets), span)
 			}
 		}
 	}

@@ -23,6 +23,8 @@ type viewer struct {
 	changedSSRCs []uint32
 	// dropsUnnamed has it drop what comes under any other new SSRC, as real clients do. Otherwise that panics.
 	dropsUnnamed bool
+	// patient has it ask for no keyframe, as libwebrtc does not for 3 s.
+	patient bool
 
 	arrivals feedback.Arrivals
 	slots    [index.FirstVideo + videoSlots]inbound
@@ -194,7 +196,7 @@ func (p *peer) report() {
 		if s.highest > s.next+1000 {
 			timeout = 200 * ms
 		}
-		if s.waiting[s.highest] != nil && p.now-max(s.shown, s.asked) > timeout {
+		if s.waiting[s.highest] != nil && !p.patient && p.now-max(s.shown, s.asked) > timeout {
 			s.asked = p.now
 			p.sendRTCP(feedback.AppendPLI(nil, 1, ssrc))
 		}

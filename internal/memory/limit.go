@@ -2,7 +2,6 @@ package memory
 
 import (
 	"runtime/debug"
-	"runtime/metrics"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
@@ -17,8 +16,4 @@ func Limit() int64 {
 }
 
 // Live returns the bytes of heap that the last collection found in use.
-func Live() int64 {
-	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(sample)
-	return int64(sample[0].Value.Uint64())
-}
+func Live() int64 { return int64(read("/gc/heap/live:bytes")) }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/shardlist"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 const (
@@ -33,6 +34,12 @@ type JoinLimit struct {
 	Worker    uint64
 	Refuse    bool
 	PerSecond float64
+}
+
+// Filled is a worker that has just begun to refuse joins, for its own load or the fleet's.
+type Filled struct {
+	Worker          *logpb.Worker
+	Load, FleetLoad float64
 }
 
 // used returns the seats that are taken and the cost that has been measured, and the cost of the people whom no report covers yet.
@@ -68,6 +75,10 @@ func (p *Placer) limitJoins() {
 	}
 	for _, w := range p.workers {
 		refuse := r.exhausted || w.full.Lasted(p.now, fullTimeout)
+		if refuse && !w.refuses && w.Alive() {
+			p.plan.Filled = append(p.plan.Filled, Filled{w.Identity, w.load(), load - p.margin()})
+		}
+		w.refuses = refuse
 		if w.Alive() && (refuse || 2*unmeasured > spare || p.now.Sub(r.crowdAt) < fullTimeout) {
 			// Half of the spare capacity is shared evenly, and half goes where people are joining.
 			part := (1/float64(r.workers) + (w.now.cost-w.measured.cost)/max(unmeasured, 1)) / 2

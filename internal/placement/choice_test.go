@@ -127,7 +127,7 @@ func TestHandoffSettlesBeforeTheNext(t *testing.T) {
 		owner.stopping = true
 		f.emptied(owner)
 	}
-	f.expectWithin(f.moves[1].at.Sub(f.moves[0].at), settleTime+standbyLead, settleTime+standbyLead+TickEvery)
+	f.expectWithin(f.moves[1].at.Sub(f.moves[0].at), max(settleTime, standbyLead), max(settleTime, standbyLead)+TickEvery)
 }
 
 func TestRollingUpgradeMovesMostRoomsOnce(t *testing.T) {

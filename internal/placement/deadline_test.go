@@ -36,6 +36,18 @@ func TestADrainMeetsItsWorkersDeadline(t *testing.T) {
 	}
 }
 
+func TestADeadlineIsMetThoughAZoneIsLost(t *testing.T) {
+	const deadline = 4 * time.Second
+	f := laidOut(t, 9, 1, 3)
+	f.populate(900, 13)
+	leaving := f.members[8]
+	leaving.stopping, leaving.killedAt = true, f.time.Add(deadline)
+	for _, m := range f.members[:3] {
+		f.kill(m)
+	}
+	f.expectWithin(f.emptied(leaving), settleTime, deadline-lastMoment)
+}
+
 func TestRoomsSpreadOutAfterAllWorkersHaveRestarted(t *testing.T) {
 	f := newFleet(t, 4)
 	f.populate(90, 2)

@@ -265,7 +265,7 @@ func (f *fleet) tick() {
 }
 
 func (f *fleet) noteStandbys() {
-	for _, s := range f.NewStandbys() {
+	for _, s := range f.NewStandbys(func(string) bool { return false }) {
 		delete(f.standbys, s.Room)
 		if s.Worker != nil {
 			f.standbys[s.Room] = standby{f.members[s.Worker.GetId()-1], f.time}

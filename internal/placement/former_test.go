@@ -33,6 +33,102 @@ func TestARoomThatLosesItsOwnerAndItsDestinationGoesToItsFormerStandby(t *testin
 	}
 }
 
+func TestARoomIsNeverWithoutAStandbyInAnotherZoneAfterADrain(t *testing.T) {
+	f := laidOut(t, 6, 1, 2)
+	f.populate(120, 10)
+	old := f.members[0]
+	old.stopping = true
+	f.until(func() bool {
+		for _, move := range f.moves {
+			if standby := f.standbys[move.Room].member; standby == nil || standby.hello.Zone == f.owners[move.Room].hello.Zone {
+				t.Fatalf("%s has moved, and has the standby %+v", move.Room, standby)
+			}
+		}
+		return f.roomsOn(old) == 0
+	})
+}
+
+func TestACrashGoesToAStandbyThatHasJustBegunToDrain(t *testing.T) {
+	f := laidOut(t, 6, 1, 2)
+	f.populate(120, 10)
+	dead, leaving := f.members[0], f.members[5]
+	leaving.stopping = true
+	f.kill(dead)
+	f.emptied(dead)
+	f.expectMovesToStandbys(restTime)
+	f.emptied(leaving)
+}
+
+func TestADrainWaitsUntilATakeoverIsOver(t *testing.T) {
+	for name, c := range map[string]struct {
+		lost  int
+		along func(*fleet)
+		wait  time.Duration
+	}{
+		"one worker":                     {1, func(*fleet) {}, settleTime},
+		"one worker after an outage":     {1, func(f *fleet) { f.electAfter(time.Minute) }, settleTime},
+		"many workers, and no gateway":   {3, func(*fleet) {}, settleTime},
+		"many workers, and a gateway":    {3, func(f *fleet) { f.GatewaySilentSince(f.time) }, GatewayLeftWithin},
+		"many workers, and their leader": {3, (*fleet).elect, GatewayLeftWithin},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := laidOut(t, 9, 1, 3)
+			f.populate(900, 13)
+			f.run(GatewayLeftWithin)
+			leaving, dead := f.members[8], f.members[:c.lost]
+			leaving.stopping = true
+			f.until(func() bool { return len(f.moves) > 10 })
+			c.along(f)
+			for _, m := range dead {
+				f.kill(m)
+			}
+			takeover := f.emptied(dead...)
+			left := f.roomsOn(leaving)
+			f.run(c.wait - takeover - 2*TickEvery)
+			if f.roomsOn(leaving) != left {
+				t.Errorf("%d rooms were drained during the takeover", left-f.roomsOn(leaving))
+			}
+			f.expectWithin(f.emptied(leaving), 0, 3*time.Second)
+		})
+	}
+}
+
+func TestANewLeaderDoesNotSayThatADrainLacksSeats(t *testing.T) {
+	f := laidOut(t, 9, 1, 3)
+	f.populate(900, 13)
+	f.members[8].stopping = true
+	f.elect()
+	f.run(100 * time.Millisecond)
+	for _, m := range f.members[:3] {
+		f.kill(m)
+	}
+	f.run(2 * stallAfterWait)
+	for _, w := range f.Status() {
+		if w.GetWaiting() != "" {
+			t.Errorf("a drain waits because %q", w.GetWaiting())
+		}
+	}
+}
+
+func TestAHotWorkersRoomsGetNewStandbysSlowly(t *testing.T) {
+	replaced := func(load float32) int {
+		f := laidOut(t, 6, 1, 2)
+		f.populate(900, 13)
+		for _, m := range f.members {
+			m.idleLoad = load
+		}
+		f.run(time.Second)
+		f.kill(f.members[0])
+		f.emptied(f.members[0])
+		before := f.standbyChanges
+		f.run(settleTime + 500*time.Millisecond)
+		return f.standbyChanges - before
+	}
+	if cool, hot := replaced(0), replaced(hotFill+0.05); hot == 0 || 3*hot > cool {
+		t.Errorf("hot workers' rooms got %d standbys, and cool ones' %d", hot, cool)
+	}
+}
+
 // People behind that gateway have not heard of the destination, and would reach it only once they have found another.
 func TestADrainToANewStandbyWaitsWhileAGatewayIsSilent(t *testing.T) {
 	f := newFleet(t, 2)

@@ -75,6 +75,7 @@ type Plan struct {
 	Unlisted []uint64
 	// JoinLimits hold for LimitLifetime.
 	JoinLimits []JoinLimit
+	Filled     []Filled
 	// Rest is how long the next Step can wait, if no news comes.
 	Rest time.Duration
 }
@@ -119,8 +120,8 @@ type Placer struct {
 	usualCost float64
 	// unseen is what a home worker is expected to need beyond what its heartbeats show, on average.
 	unseen need
-	// stormAt is when a worker last failed with people on it.
-	stormAt time.Time
+	// stormAt is when a worker last failed with people on it, and massLossAt when one did so among many.
+	stormAt, massLossAt time.Time
 	// gatewaySilent is when a gateway that may still have people was last heard, or zero.
 	gatewaySilent time.Time
 	// lastDrain is when a worker was last seen draining.
@@ -141,15 +142,18 @@ func New(now time.Time, table *roomlog.Table, outage time.Duration) *Placer {
 	p.Health = health.NewMonitor(now, outage, capacity{p})
 	header := table.Header()
 	p.reserve = recallReserve(now, header)
+	onOwnClock := func(us int64) time.Time { return now.Add(time.Duration(us-header.Time) * time.Microsecond) }
 	for stored := range table.Rooms() {
-		age := time.Duration(header.Time-stored.Claim.GetTimeUs()) * time.Microsecond
-		r := &room{name: stored.Name, Traits: stored.Traits, claimed: now.Add(-age)}
+		r := &room{name: stored.Name, Traits: stored.Traits, claimed: onOwnClock(stored.Claim.GetTimeUs())}
 		p.rooms[r.name] = r
 		p.recall(r, stored.Claim)
 		owner := p.worker(stored.Claim.GetOwner().GetId())
 		owner.Identity = stored.Claim.GetOwner()
 		if stored.Standby != nil {
 			r.standby = p.worker(stored.Standby.GetId())
+		}
+		if since := onOwnClock(stored.Former.Since); stored.Former.Worker != 0 && now.Sub(since) <= pairsLinger {
+			r.former, r.formerSince = p.worker(stored.Former.Worker), since //mutant:recall-former
 		}
 		p.assign(r, owner)
 	}
@@ -351,8 +355,8 @@ func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) 
 		p.setStandby(r, nil)
 	}
 	p.assign(r, to)
-	if r.Ended && r.released {
-		p.firstStandby(r)
+	if beginsAnew, handedOver := r.Ended && r.released, !r.Ended && cause == logpb.Claim_CAUSE_DRAINED; beginsAnew || handedOver {
+		p.firstStandby(r) //mutant:standby-with-claim
 	}
 	to.reviewBy(p.now.Add(settleTime))
 	to.arriving = to.arriving.plus(r.soon)

@@ -23,6 +23,8 @@ const (
 	// In a fleet under fleetForChance the same rooms meet every failure too easily,
 	// and a worker is much to set aside on a guess. So that also takes smallFleetStreak deaths.
 	fleetForChance, smallFleetStreak = 8, 8
+	// There a takeover also makes its successors the busiest, so a room meets the next death up to this many times as often as others do.
+	smallFleetBias = 1.5
 
 	firstBackoff = 50 * time.Millisecond
 	maxBackoff   = time.Minute
@@ -126,6 +128,9 @@ func (p *Placer) blameDeath(w *worker, fleet int) {
 	longest, ties := 0, 0
 	for _, r := range w.rooms {
 		odds := min(p.deaths-r.deathsBefore, 1)
+		if fleet < fleetForChance {
+			odds = min(odds*smallFleetBias, 1) //mutant:small-fleet-bias
+		}
 		p.countCrash(r)
 		if r.quickCrashes > 1 {
 			odds = 1 // Both owners may have died of one cause. If that is the room, its quick crashes soon show it.

@@ -78,9 +78,9 @@ func TestRoomThatKillsSlowlyIsQuarantinedWithoutWaiting(t *testing.T) {
 }
 
 func TestUnluckyRoomsNeverWait(t *testing.T) {
-	for size := 2; size <= 6; size++ {
-		f := newFleet(t, size)
-		f.populate(50*size, 5)
+	for _, c := range [][2]int{{2, 100}, {3, 150}, {4, 200}, {5, 250}, {6, 300}, {3, 156}, {5, 253}} {
+		size, f := c[0], newFleet(t, c[0])
+		f.populate(c[1], 5)
 		for range 30 {
 			people := f.people()
 			victim := slices.MaxFunc(f.members, func(a, b *member) int { return people[a] - people[b] })

@@ -197,6 +197,23 @@ func TestAGatewayThatReachesNoWorkerStopsNoDrain(t *testing.T) {
 	f.expectWithin(f.emptied(f.members[0]), 0, time.Second)
 }
 
+func TestEverybodyIsToldWhileNoGatewayReachesAWorker(t *testing.T) {
+	f := newFleet(t, 3)
+	for _, blind := range [][]string{{"b"}, {"a", "b"}, nil} {
+		f.eachTick = func() {
+			for _, m := range f.members {
+				for _, gateway := range blind {
+					f.Health.Sight(f.time, gateway, &clusterpb.ReachReport{Worker: m.id(), LinkLost: true})
+				}
+			}
+		}
+		f.run(2*reachReportLifetime + time.Second)
+		if all := len(blind) == 2; f.GatewayStanding("a").AllBlind != all || f.WorkerStanding(1).AllBlind != all {
+			t.Errorf("with %v blind, a gateway is told %+v, and a worker %+v", blind, f.GatewayStanding("a"), f.WorkerStanding(1))
+		}
+	}
+}
+
 func TestANewWorkerDoesNotClearABlindGateway(t *testing.T) {
 	f := newFleet(t, 2)
 	lost := f.members

@@ -23,8 +23,11 @@ type Stall struct {
 	Why    string
 }
 
-// obstacle says why a room has nowhere to go.
+// obstacle says why a room has nowhere to go. A new leader that has yet to hear from the gateways knows of none.
 func (p *Placer) obstacle(r *room) string {
+	if !p.Health.GatewaysHaveReported() {
+		return ""
+	}
 	ready := func(w *worker) bool { return w != r.owner && w.serving() && w.Reachable() }
 	if !slices.ContainsFunc(p.workers, ready) {
 		return waitsForWorker

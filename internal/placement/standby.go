@@ -21,6 +21,8 @@ const (
 	standbyLead = time.Second
 	// pairsLinger is a second short of how long a worker keeps the pairs of a room that it no longer stands by for.
 	pairsLinger = 9 * time.Second
+	// A hot worker's rooms get new standbys hotSlowdown times more slowly, since its calls come first.
+	hotSlowdown = 4
 	// standbyDuties is how many times its capacity a worker stands by for.
 	standbyDuties = 2
 )
@@ -34,10 +36,14 @@ const (
 )
 
 // NewStandbys returns the rooms whose standbys have changed since the last call. A room that is left with none has no Worker.
-func (p *Placer) NewStandbys() (changes []Successor) {
+// One whose move has yet to be claimed is kept for a later call, since its clients need their present standby for that move.
+func (p *Placer) NewStandbys(unclaimed func(room string) bool) (changes []Successor) {
+	var later []*room
 	for _, r := range p.newStandbys {
 		switch {
 		case p.rooms[r.name] != r:
+		case unclaimed(r.name): //mutant:standby-until-claim
+			later = append(later, r)
 		case r.standby == nil:
 			changes = append(changes, Successor{Room: r.name})
 		default:
@@ -46,7 +52,7 @@ func (p *Placer) NewStandbys() (changes []Successor) {
 			changes = append(changes, Successor{r.name, named})
 		}
 	}
-	p.newStandbys = nil
+	p.newStandbys = later
 	return changes
 }
 
@@ -63,7 +69,8 @@ func (p *Placer) setStandby(r *room, to *worker) bool {
 	return true
 }
 
-// firstStandby gives a meeting its standby as it begins. Nobody is connected yet, so that needs no pace.
+// firstStandby gives a standby to a meeting that begins, or has just been handed over. That needs
+// no pace, since it travels in the routes that the clients are about to get anyway.
 func (p *Placer) firstStandby(r *room) {
 	if r.standby == nil {
 		to, _ := p.bestStandby(r, r.owner.countShares())
@@ -144,8 +151,12 @@ func (p *Placer) improveStandby(r *room, present int) {
 	former, shares := r.standby, r.owner.shares
 	if to, flaws := p.bestStandby(r, shares); (flaws < present || present == flawMissing) && p.setStandby(r, to) {
 		shares[former], shares[to] = shares[former].minus(r.now), shares[to].plus(r.now)
-		r.owner.standbyPace.spend(p.now, signallingTime(r))
-		p.standbyPace.spend(p.now, p.shardTime(r))
+		ofOwner, ofShard := signallingTime(r), p.shardTime(r)
+		if r.owner.Heartbeat.GetLoad() >= hotFill { //mutant:hot-standbys
+			ofOwner, ofShard = hotSlowdown*ofOwner, hotSlowdown*ofShard
+		}
+		r.owner.standbyPace.spend(p.now, ofOwner)
+		p.standbyPace.spend(p.now, ofShard)
 	}
 }
 
@@ -223,28 +234,39 @@ func (p *Placer) leastCloseness() int {
 
 // readyStandby returns a room's standby if that can take the room now, and else nil.
 // One that is avoided will do, since it would have been replaced if there were a better one.
-func (p *Placer) readyStandby(r *room) *worker { return p.ifReady(r.standby, r) }
+func (p *Placer) readyStandby(r *room) *worker {
+	if p.canTake(r.standby, r) && r.standby.serving() {
+		return r.standby
+	}
+	return nil
+}
 
 // pairedWorker returns a worker that can take a room now and move its clients with no gateway, or nil. A standby
 // that was replaced keeps its pairs for a time. A drain's destination, which takes its place, may share the owner's zone.
 func (p *Placer) pairedWorker(r *room) *worker {
-	if standby := p.readyStandby(r); standby != nil || r.former == r.owner || p.now.Sub(r.formerSince) > pairsLinger {
-		return standby
+	paired := []*worker{r.standby}
+	if r.former != r.owner && p.now.Sub(r.formerSince) <= pairsLinger {
+		paired = append(paired, r.former) //mutant:former-standby
 	}
-	return p.ifReady(r.former, r)
+	paired = slices.DeleteFunc(paired, func(w *worker) bool { return !p.canTake(w, r) })
+	if i := slices.IndexFunc(paired, (*worker).serving); i >= 0 {
+		return paired[i]
+	}
+	// One that drains will pass the room on with no gap. Clients that count on it would be slow to look for any other.
+	if i := slices.IndexFunc(paired, func(w *worker) bool { return w.Heartbeat.GetStopWithinMs() == 0 }); i >= 0 { //mutant:draining-standby
+		return paired[i]
+	}
+	return nil
 }
 
-func (p *Placer) ifReady(w *worker, r *room) *worker {
-	if w == nil || !w.serving() {
-		return nil
+func (p *Placer) canTake(w *worker, r *room) bool {
+	if w == nil || !w.Alive() {
+		return false
 	}
 	// A suspicion mostly passes in a moment, and without gateways the clients would find no other worker.
 	awaited := p.Health.NoGateways() && w.Suspect() && w.Heard()
 	quarantined := r.quarantined && w.now.seats > 0 || w.quarantined > 0
 	full := w.overloadedBy(r) || !w.fits(r.present())
 	outOfReach := !w.Reachable() && !awaited
-	if outOfReach || quarantined || full {
-		return nil
-	}
-	return w
+	return !outOfReach && !quarantined && !full
 }

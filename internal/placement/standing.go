@@ -4,13 +4,13 @@ import "github.com/lanternwork/lantern/internal/health"
 
 // Standing is what a server must know to say whether it is ready, and a gateway to choose its links. The fields are those of clusterpb.Standing.
 type Standing struct {
-	Drained, Unlinked, NoGateways bool
-	Duty                          health.Duty
+	Drained, Unlinked, NoGateways, AllBlind bool
+	Duty                                    health.Duty
 }
 
 // WorkerStanding returns a worker's standing.
 func (p *Placer) WorkerStanding(id uint64) Standing {
-	s := Standing{NoGateways: p.Health.GatewaysMissing()}
+	s := Standing{NoGateways: p.Health.GatewaysMissing(), AllBlind: p.Health.AllBlind()}
 	if i, found := p.find(id); found {
 		w := p.workers[i]
 		s.Drained = w.drained || w.cordoned
@@ -21,5 +21,5 @@ func (p *Placer) WorkerStanding(id uint64) Standing {
 
 // GatewayStanding returns a gateway's standing.
 func (p *Placer) GatewayStanding(name string) Standing {
-	return Standing{Unlinked: p.Health.Blind(name), Duty: p.Health.DutyFor(name)}
+	return Standing{Unlinked: p.Health.Blind(name), AllBlind: p.Health.AllBlind(), Duty: p.Health.DutyFor(name)}
 }

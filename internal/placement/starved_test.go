@@ -29,6 +29,23 @@ func TestWorkersThatAreAllStarvedOutlastTheirStalls(t *testing.T) {
 	f.expectFindings()
 }
 
+func TestNoRoomMovesFromOneStarvedWorkerToAnother(t *testing.T) {
+	f := newFleet(t, 4)
+	f.populate(40, 5)
+	for _, m := range f.members {
+		m.stutters, m.stallMs = true, 200
+	}
+	f.run(time.Second)
+	f.members[0].impaired = true
+	f.run(5 * time.Second)
+	f.expectCalm()
+	f.members[3].stutters = false
+	f.emptied(f.members[0])
+	if f.roomsOn(f.members[3]) != 20 {
+		t.Errorf("the worker that has CPU to spare has %d rooms", f.roomsOn(f.members[3]))
+	}
+}
+
 func TestADeathInAStarvedFleetIsStillFoundInTime(t *testing.T) {
 	f := starvedFleet(t, 4)
 	f.members[0].cutOff(true)

@@ -20,6 +20,9 @@ func (p *Placer) heed(v health.Verdict) {
 	}
 	if w.participants+w.elsewhere > 0 {
 		p.stormAt = p.now
+		if p.Health.ManyQuiet() {
+			p.massLossAt = p.now //mutant:long-storm
+		}
 	}
 	w.nextRecall = time.Time{}
 	for _, r := range w.rooms {

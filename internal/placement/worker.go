@@ -58,6 +58,8 @@ type worker struct {
 	flawsAsStandby int
 	// heavy holds while the worker should shed rooms, and full while it is at fullLoad and sheds none.
 	heavy, full spell.Spell
+	// refuses is whether it was last told to refuse joins.
+	refuses bool
 	// roomsBefore is how many rooms it reported at the last step.
 	roomsBefore uint32
 	// shedAt is when it last gave up a room for balance, and openedAt when it last got a new one that was not announced.

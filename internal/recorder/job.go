@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/lanternwork/lantern/internal/recorder/ffmpeg"
 	"github.com/lanternwork/lantern/internal/recorder/parts"
 	"github.com/lanternwork/lantern/internal/recorder/storage"
 	"github.com/lanternwork/lantern/internal/room/recording"
@@ -29,8 +30,9 @@ const (
 type job struct {
 	Config
 	*hold
-	room   string
-	holder uint64
+	libraries ffmpeg.Libraries
+	room      string
+	holder    uint64
 	// assigned is the answer with which the recorder got the recording.
 	assigned *adminpb.Assignment
 	place    parts.Place
@@ -38,7 +40,7 @@ type job struct {
 
 // take makes one part of a room's recording, if it gets one, and then finishes the recording or gives it up.
 func (r *recorder) take(running, wanted context.Context, room string) {
-	j := &job{Config: r.Config, room: room, holder: rand.Uint64() | 1}
+	j := &job{Config: r.Config, libraries: r.libraries, room: room, holder: rand.Uint64() | 1}
 	j.hold = newHold(running, r.gateways, &adminpb.RecorderReport{Room: room, Holder: j.holder, Recorder: r.Name})
 	defer j.close()
 	// If an answer is lost, the owner soon finds its holder silent.

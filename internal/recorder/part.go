@@ -76,6 +76,7 @@ func (j *job) capture(p *part) (err error) {
 	director, _ := p.output.(capture.Director)
 	err = capture.Run(j.running, capture.Config{
 		Gateways: j.gateways.inTurn(), Clock: j.clock.now, Director: director, Only: wish.Track, Sink: p,
+		AV1: wish.Format == recording.Tracks || j.libraries.AV1,
 		Token: func(connection int) (string, error) {
 			identity := recording.Identity(wish.Id, j.assigned.Part, connection)
 			return j.gateways.sign(token.Claims{Room: j.room, Identity: identity, Name: j.Name, Grants: token.Grants{Subscribe: true, Hidden: true}})
@@ -94,7 +95,7 @@ func (j *job) capture(p *part) (err error) {
 
 func (j *job) startOutput(writer *parts.Writer) (output, error) {
 	wish := j.assigned.Recording
-	cfg := programme.Config{FFmpeg: j.FFmpeg, Height: int(wish.Height), ID: wish.Id, Layout: wish.Layout, Miss: writer.Miss, Clock: j.clock.now}
+	cfg := programme.Config{FFmpeg: j.FFmpeg, Libraries: j.libraries, Height: int(wish.Height), ID: wish.Id, Layout: wish.Layout, Miss: writer.Miss, Clock: j.clock.now}
 	switch wish.Format {
 	case recording.Tracks:
 		return parts.NewTracks(writer, wish.Started.AsTime(), j.assigned.Now.AsTime()), nil

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"os/exec"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lanternwork/lantern/internal/ops"
+	"github.com/lanternwork/lantern/internal/recorder/ffmpeg"
 	"github.com/lanternwork/lantern/internal/recorder/parts"
 	"github.com/lanternwork/lantern/internal/recorder/storage"
 	"github.com/lanternwork/lantern/token"
@@ -47,9 +47,10 @@ type Config struct {
 
 type recorder struct {
 	Config
-	gateways *gateways
-	spool    parts.Spool
-	jobs     sync.WaitGroup
+	gateways  *gateways
+	spool     parts.Spool
+	jobs      sync.WaitGroup
+	libraries ffmpeg.Libraries
 	// taken has an element for each job.
 	taken chan struct{}
 	// unready is why the last poll failed, or nil.
@@ -64,10 +65,13 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := storage.Check(ctx, cfg.Storage); err != nil {
 		return fmt.Errorf("--storage: %w", err)
 	}
-	if _, err := exec.LookPath(cfg.FFmpeg); err != nil {
+	libraries, err := ffmpeg.LibrariesOf(ctx, cfg.FFmpeg)
+	if err != nil {
 		slog.Warn("only the format tracks can be recorded, since there is no ffmpeg", "error", err)
+	} else if !libraries.AV1 {
+		slog.Warn("screens are shared in VP8 while they are recorded, since ffmpeg has neither libdav1d nor libaom")
 	}
-	r := &recorder{Config: cfg, gateways: newGateways(cfg), taken: make(chan struct{}, cfg.Capacity), complaints: rate.Sometimes{Interval: 10 * time.Second}}
+	r := &recorder{Config: cfg, gateways: newGateways(cfg), libraries: libraries, taken: make(chan struct{}, cfg.Capacity), complaints: rate.Sometimes{Interval: 10 * time.Second}}
 	r.unready.Store(new(errors.New("no gateway has answered yet")))
 	capacityGauge.Set(float64(cfg.Capacity))
 	if err := ops.Start(running, ops.Config{Role: "recorder", Address: cfg.Ops, Ready: func() error { return *r.unready.Load() }}); err != nil {

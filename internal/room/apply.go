@@ -139,6 +139,7 @@ func (s *State) applyDetail(entry *logpb.Entry) {
 				Participant: detail.Keys.Participant, KeyedAt: s.position,
 				Slots: index.Initial(s.settings, slotsOf(m), detail.Keys.TimeUs),
 			}
+			renewKeys(m)
 		}
 	case *logpb.Entry_Checkpoint:
 		for _, news := range detail.Checkpoint.Progress {
@@ -218,7 +219,7 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 			proto.Merge(credentials, m.Credentials)
 			credentials.Transport, m.Credentials = transport, credentials
 			if !kind.Reconnected.GetExtended() {
-				m.TransportCounter, m.SealedKeys, m.Progress = event.Counter, nil, nil
+				m.TransportCounter, m.SealedKeys, m.Progress, m.Outlasting = event.Counter, nil, nil, nil
 			}
 			dropSubscriptions(m, func(old *signalpb.Subscription) bool { return !fits(m, old.Slot, s.tracks[old.Track]) })
 		}

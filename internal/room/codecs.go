@@ -20,6 +20,8 @@ func checkCodecs(track *signalpb.Track, t *signalpb.Transport) error {
 		return errors.New("H.264 cannot be encrypted end to end")
 	case track.Encryption != signalpb.Encryption_ENCRYPTION_NONE && has(signalpb.Codec_CODEC_AV1):
 		return errors.New("AV1 cannot be encrypted end to end")
+	case track.Scalable && !has(signalpb.Codec_CODEC_VP9):
+		return errors.New("only a track of VP9 can be scalable")
 	case len(track.BetterCodecs) > 0 && track.Codec != signalpb.Codec_CODEC_VP8:
 		return errors.New("only a track of VP8 can have better codecs")
 	}
@@ -54,8 +56,7 @@ func PlayableBy(m *logpb.Member) media.CodecSet {
 	watches := m.GetCredentials().GetGrants().GetSubscribe() && hasTiles && media.Plays(t, signalpb.Codec_CODEC_VP8)
 	var playable media.CodecSet
 	for _, better := range codec.Better {
-		// A standard player takes the codecs that it offers, but seldom a change between them.
-		if !watches || media.PlaysAsWell(t, better) && !Unsignalled(m) {
+		if !watches || media.PlaysAsWell(t, better) {
 			playable |= media.SetOf(better)
 		}
 	}

@@ -22,7 +22,7 @@ func TestWhoRulesOutABetterCodec(t *testing.T) {
 		"somebody without VP9":        {func(t *signalpb.Transport) { t.Vp9PayloadType = 0 }, "[CODEC_AV1]"},
 		"somebody without its RTX":    {func(t *signalpb.Transport) { t.Vp9RtxPayloadType = 0 }, "[CODEC_AV1]"},
 		"somebody who needs trailers": {func(t *signalpb.Transport) { t.FrameTrailers = true }, "[CODEC_VP9]"},
-		"a player":                    {func(t *signalpb.Transport) { t.Unsignalled = true }, "[]"},
+		"a player with both":          {func(t *signalpb.Transport) { t.Unsignalled = true }, "[CODEC_VP9 CODEC_AV1]"},
 		"somebody who only listens":   {func(t *signalpb.Transport) { t.Vp9PayloadType, t.VideoSlots = 0, 0 }, "[CODEC_VP9 CODEC_AV1]"},
 	} {
 		s := replay(nil)

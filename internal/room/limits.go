@@ -138,7 +138,7 @@ func checkTrack(track *signalpb.Track, t *signalpb.Transport) error {
 	}
 	rids := map[string]bool{}
 	for _, layer := range track.Layers {
-		if rids[layer.Rid] || len(layer.Rid) > MaxLabel {
+		if rids[layer.Rid] && !track.Scalable || len(layer.Rid) > MaxLabel {
 			return fmt.Errorf("each layer needs its own RID, of at most %d bytes", MaxLabel)
 		}
 		rids[layer.Rid] = true

@@ -38,7 +38,14 @@ func (s *State) enterEpoch(claim *logpb.Claim) {
 	if s.ApplyClaim(claim, first) {
 		s.interrupt()
 	}
+	if !s.Interrupted() {
+		s.lastSummaries = nil
+	}
 }
+
+// LastSummaries returns those of the sessions that a new era has interrupted, if their owner handed the room back.
+// An old disk has none, since its people may have left, and been summed up, after it was copied.
+func (s *State) LastSummaries() []*signalpb.Summary { return s.lastSummaries }
 
 // interrupt puts everybody out. This copy of the log may lack index ceilings that were used, so no key may be used again.
 func (s *State) interrupt() {
@@ -59,6 +66,7 @@ func (s *State) interrupt() {
 
 func (s *State) endMeeting(reason signalpb.End_Reason, nowUs int64) {
 	s.ApplyEnd(reason)
+	s.lastSummaries = nil
 	if s.EndedForGood() {
 		s.boundary = boundary{s.position, nowUs}
 		s.ApplyFinalEnd()

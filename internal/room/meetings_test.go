@@ -108,6 +108,25 @@ func TestCommandsWithoutAKeyDoNotPushOutOneWithAKey(t *testing.T) {
 	}
 }
 
+func TestOnlyTheRefusalThatDependsOnItsDateTellsARepeatThatItIsUndated(t *testing.T) {
+	s, now := meeting(), 1000*UndatedAge.Microseconds()
+	s.timeline = &logpb.Timeline{Started: &logpb.Moment{TimeUs: now}}
+	for _, c := range []struct {
+		change string
+		age    time.Duration
+		want   signalpb.Error_Code
+	}{
+		{`end {}`, time.Hour, signalpb.Error_CODE_NOT_FOUND},
+		{`end {}`, UndatedAge, signalpb.Error_CODE_CONFLICT},
+		{`readmit {identity: "never removed"}`, UndatedAge, signalpb.Error_CODE_NOT_FOUND},
+	} {
+		entry := s.Command(&clusterpb.Command{Id: 1, Digest: 1, Change: parse(c.change), FirstTriedUs: now - c.age.Microseconds()})
+		if got := entry.Event.GetRejected(); got.GetCode() != c.want {
+			t.Errorf("%s, first tried %v before the meeting, gets %v", c.change, c.age, got)
+		}
+	}
+}
+
 func TestRemovalsAreBounded(t *testing.T) {
 	s := meeting()
 	for i := range joining.MaxRemovals {

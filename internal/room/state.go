@@ -59,6 +59,8 @@ type State struct {
 	expectedSize uint32
 	// timeline is nil before version.Timeline.
 	timeline *logpb.Timeline
+	// lastSummaries are as in logpb.State.
+	lastSummaries []*signalpb.Summary
 	// measure is nil unless the state is an owner's.
 	measure func() Space
 	// decidedSize is the sum of joining.DecidedSize over the members.
@@ -83,8 +85,8 @@ func Restore(from *logpb.State) *State {
 		Meetings: epochs.Restore(from),
 		position: from.Position, settings: from.Settings, lastID: from.LastId,
 		metadata: from.Metadata, notified: from.Notified, webhooksLost: from.WebhooksLost, keepsLosses: from.KeepsLosses,
-		budgetUntilUs: from.BudgetUntilUs,
-		tenures:       from.Tenures, recordings: slices.Clone(from.Recordings),
+		budgetUntilUs: from.BudgetUntilUs, lastSummaries: from.LastSummaries,
+		tenures: from.Tenures, recordings: slices.Clone(from.Recordings),
 		saved: from.Saved, visitedUs: from.VisitedUs, emptyS: from.EmptyS, temporary: from.Temporary, expectedSize: from.ExpectedSize, timeline: proto.CloneOf(from.Timeline),
 		boundary: boundary{from.BoundaryAt, from.BoundaryUs},
 		custody:  restoreCustody(from), predecessors: from.Predecessors,
@@ -129,7 +131,7 @@ func (s *State) Snapshot() *logpb.State {
 		Lineage: s.custody.lineage, Unvouched: s.custody.unvouched, Breaks: s.custody.breaks, Predecessors: s.predecessors,
 		BudgetUntilUs: s.budgetUntilUs, Tenures: s.tenures, Members: s.Members(), Tracks: s.Tracks(), Recordings: s.recordings,
 	}
-	snapshot.Agents = s.agents.Snapshot()
+	snapshot.Agents, snapshot.LastSummaries = s.agents.Snapshot(), s.lastSummaries
 	s.Meetings.SaveTo(snapshot)
 	s.Entrance.SaveTo(snapshot)
 	return snapshot

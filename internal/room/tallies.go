@@ -24,11 +24,11 @@ func (s *State) countHandoff(m *logpb.Member, claim *logpb.Claim) {
 		m.Drains++
 	default:
 		m.Crashes++
-		m.Tally = summary.AfterCrash(m.Tally, s.lastRanUs(claim)/1000)
+		m.Tally = summary.AfterCrash(m.Tally, s.LastRanUs(claim)/1000)
 	}
 }
 
-// lastRanUs returns a time until which the owner that a claim replaces surely ran, or 0.
-func (s *State) lastRanUs(claim *logpb.Claim) int64 {
+// LastRanUs returns a time until which the owner that a claim replaces surely ran, or 0.
+func (s *State) LastRanUs(claim *logpb.Claim) int64 {
 	return min(s.crashedUs(claim), claim.TimeUs-int64(claim.OutageUs))
 }

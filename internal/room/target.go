@@ -1,6 +1,8 @@
 package room
 
 import (
+	"time"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/room/epochs"
@@ -10,6 +12,9 @@ import (
 
 // An admin call means what it meant when it was first tried, however late it is decided. A gateway only dates
 // that try. State.target alone decides from there whether the call is for a meeting, the saved room, both or neither.
+
+// UndatedAge is how long ago a gateway says that a try was made, if it has no clock to date it by. No repeat can then reach into a later meeting.
+const UndatedAge = 335 * 24 * time.Hour
 
 // target is what a command acts on.
 type target struct{ meeting, saved bool }
@@ -58,6 +63,8 @@ func (s *State) target(command *clusterpb.Command) (target, *signalpb.Error) {
 	switch begun := s.begunSince(command); {
 	case begun && outlastsMeeting: // A 404 would say that the room is gone.
 		return target{}, outdated(command, "a meeting has begun or ended")
+	case begun && !s.Ended() && s.undated(command): // It may have been for the running meeting.
+		return target{}, refuse(signalpb.Error_CODE_CONFLICT, "the call's first try could not be dated, so it did nothing: if you still want it, make it again with a new key")
 	case begun && !s.Ended():
 		return target{}, refuse(signalpb.Error_CODE_NOT_FOUND, "the call is for an earlier meeting than the one that is running")
 	case !s.Ended():
@@ -124,6 +131,11 @@ func (s *State) begunSince(command *clusterpb.Command) bool {
 	found, namesTrack := epochs.Epoch(command.MeetingId), command.Change.GetMute() != nil || command.Change.GetUnpublish() != nil
 	laterMeeting, followsPeople := found != 0 && s.MeetingID().Follows(found), !namesTrack && s.GoesOn(found)
 	return since(started, command) || laterMeeting && !followsPeople
+}
+
+// undated reports that the time of a repeat's first try is not known.
+func (s *State) undated(command *clusterpb.Command) bool {
+	return isRepeat(command) && s.history().Started.GetTimeUs()-command.FirstTriedUs > (UndatedAge/2).Microseconds()
 }
 
 // removedAfter reports whether an identity was removed after a command's first try. No position tells that.

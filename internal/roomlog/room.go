@@ -47,6 +47,8 @@ type Room struct {
 	Claim *logpb.Claim
 	// Standby is the worker that is likely to own the room next, or nil. It is never modified either.
 	Standby *logpb.Worker
+	// Former is the last standby that another replaced.
+	Former FormerStandby
 	// End is the last position.
 	End uint64
 	Traits

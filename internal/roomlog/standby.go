@@ -13,6 +13,14 @@ import (
 // A room's standby is kept beside its log, so that a new leader need not choose again. It takes no
 // position. Like the claim it is repeated with each snapshot, since earlier batches may then be dropped.
 
+// FormerStandby is a worker that a room's clients may still have pairs with. It is not stored, but
+// follows from the batches that a table has applied. That is enough, since it matters only for some seconds.
+type FormerStandby struct {
+	Worker uint64
+	// Since is the time of the batch that replaced it.
+	Since int64
+}
+
 // Standby returns a room's standby, or nil.
 func (d *PendingBatch) Standby(room string) *logpb.Worker { return d.head(room).standby }
 
@@ -33,7 +41,8 @@ func (d *PendingBatch) putStandby(room string, h head) {
 func (t *Table) StandbyRoomsOf(worker uint64) []string { return t.standbys.sorted(worker) }
 
 func (t *Table) setStandby(room *Room, encoded []byte) error {
-	t.standbys.remove(room.Standby.GetId(), room.Name)
+	before := room.Standby.GetId()
+	t.standbys.remove(before, room.Name)
 	room.Standby = nil
 	if len(encoded) == 0 {
 		return nil
@@ -43,6 +52,9 @@ func (t *Table) setStandby(room *Room, encoded []byte) error {
 		return fmt.Errorf("%w: %w", errDamaged, err)
 	}
 	t.standbys.add(room.Standby.GetId(), room.Name)
+	if before != 0 && before != room.Standby.GetId() && before != room.owner {
+		room.Former = FormerStandby{before, t.header.Time}
+	}
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -21,6 +22,9 @@ const (
 )
 
 var encodings = map[signalpb.Codec]string{opus: "opus/48000/2", vp8: "VP8/90000", h264: "H264/90000", vp9: "VP9/90000", av1: "AV1/90000"}
+
+// profileParameters has the parameter in which a codec states its profile by number.
+var profileParameters = map[signalpb.Codec]string{vp9: "profile-id", av1: "profile"}
 
 // format is one of a section's payload types.
 type format struct {
@@ -38,9 +42,9 @@ func (s *Section) formats() []format {
 		f := format{payloadType: number(name)}
 		f.encoding, _ = s.attributes.after("rtpmap", name)
 		f.parameters, _ = s.attributes.after("fmtp", name)
-		for codec, encoding := range encodings {
-			if strings.EqualFold(strings.TrimSuffix(f.encoding, "/2"), strings.TrimSuffix(encoding, "/2")) && (codec == opus) == (s.Kind == Audio) {
-				f.codec = codec
+		for c, encoding := range encodings {
+			if strings.EqualFold(strings.TrimSuffix(f.encoding, "/2"), strings.TrimSuffix(encoding, "/2")) && (c == opus) == (s.Kind == Audio) {
+				f.codec = c
 			}
 		}
 		all = append(all, f)
@@ -62,13 +66,20 @@ func (f format) profile() string {
 
 // flaw says why the format is of no use in one direction, if it is not.
 func (f format) flaw(published bool) string {
-	mode, profile := parameter(f.parameters, "packetization-mode"), f.profile()
-	switch {
+	switch name, numbered := profileParameters[f.codec]; {
 	case f.payloadType == 0:
 		return "needs a dynamic payload type"
-	case f.codec == vp9 && number(parameter(f.parameters, "profile-id")) != 0, f.codec == av1 && number(parameter(f.parameters, "profile")) != 0:
+	case numbered && number(parameter(f.parameters, name)) != 0:
 		return "needs profile 0"
-	case f.codec != h264:
+	case f.codec == h264:
+		return f.h264Flaw(published)
+	}
+	return ""
+}
+
+func (f format) h264Flaw(published bool) string {
+	mode, profile := parameter(f.parameters, "packetization-mode"), f.profile()
+	switch {
 	// What is sent in mode 0 is valid in mode 1 too.
 	case mode != "1" && (!published || mode != "0" && mode != ""):
 		return "needs packetization-mode=1"
@@ -80,8 +91,8 @@ func (f format) flaw(published bool) string {
 
 // choose returns the best format of each of some codecs that the section has, in the client's order.
 func (s *Section) choose(codecs []signalpb.Codec, published bool) ([]format, error) {
-	if s.offer.FollowsCodecs && !published {
-		codecs = append(slices.Clip(codecs), vp9, av1)
+	if s.offer.player == FollowsCodecs && !published {
+		codecs = slices.Concat(codecs, codec.Better)
 	}
 	var chosen []format
 	var offered, wanted []string
@@ -106,8 +117,8 @@ func (s *Section) choose(codecs []signalpb.Codec, published bool) ([]format, err
 	if chosen != nil {
 		return chosen, nil
 	}
-	for _, codec := range codecs {
-		if name, _, _ := strings.Cut(encodings[codec], "/"); (codec == opus) == (s.Kind == Audio) {
+	for _, c := range codecs {
+		if name, _, _ := strings.Cut(encodings[c], "/"); (c == opus) == (s.Kind == Audio) {
 			wanted = append(wanted, name)
 		}
 	}
@@ -115,8 +126,8 @@ func (s *Section) choose(codecs []signalpb.Codec, published bool) ([]format, err
 }
 
 // numbers returns where a Transport keeps a codec's payload type, and that of its retransmissions.
-func numbers(t *signalpb.Transport, codec signalpb.Codec) (payloadType, rtx *uint32) {
-	switch codec {
+func numbers(t *signalpb.Transport, c signalpb.Codec) (payloadType, rtx *uint32) {
+	switch c {
 	case vp8:
 		return &t.Vp8PayloadType, &t.Vp8RtxPayloadType
 	case h264:

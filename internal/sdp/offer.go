@@ -32,9 +32,8 @@ type Offer struct {
 	// OtherUfrags are those of active sections that have their own, as they may until the bundle is agreed.
 	OtherUfrags []string
 	Sections    []*Section
-	// FollowsCodecs says that the client's slots can change to VP9 or AV1 in the middle of a track, if it has those. Set it before any section is accepted.
-	FollowsCodecs bool
 
+	player Player
 	// transport gathers the numbering of the sections that have been accepted.
 	transport                *signalpb.Transport
 	bundled, mixedExtensions bool
@@ -43,8 +42,18 @@ type Offer struct {
 	own     bool
 }
 
+// Player says what a client's slots do when a track changes to VP9 or AV1.
+type Player bool
+
+const (
+	// OneCodec is a client that decodes each track in the codec that it began with.
+	OneCodec Player = false
+	// FollowsCodecs is one that decodes whichever of its codecs comes.
+	FollowsCodecs Player = true
+)
+
 // ParseOffer reads an offer, and checks that a worker could make a transport with its client.
-func ParseOffer(text string) (*Offer, error) {
+func ParseOffer(text string, player Player) (*Offer, error) {
 	// Parts of an offer are copied into the answer and the log.
 	if strings.ContainsFunc(strings.ReplaceAll(text, "\r\n", "\n"), func(r rune) bool { return r == '\r' || r == 0 || r == '\uFFFD' }) {
 		return nil, errors.New("the offer is not text")
@@ -58,7 +67,7 @@ func ParseOffer(text string) (*Offer, error) {
 		return nil, fmt.Errorf("the offer has more than %d sections", maxSections)
 	}
 	session := attributes(description.Attributes)
-	o := &Offer{transport: &signalpb.Transport{}, mixedExtensions: session.has("extmap-allow-mixed")}
+	o := &Offer{player: player, transport: &signalpb.Transport{}, mixedExtensions: session.has("extmap-allow-mixed")}
 	var bundle string
 	bundle, o.bundled = session.after("group", "BUNDLE")
 	var live []*Section

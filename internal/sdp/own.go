@@ -29,8 +29,8 @@ var ownSections = map[Kind][]string{
 // Imagine is for a client that waits for the server's offer. It returns an offer to receive some kinds, in that order, as if
 // the client had made it after some earlier ones. The answer to that serves as the server's offer, and
 // [ParseOffer] reads the client's reply.
-func Imagine(kinds []Kind, earlier uint64) *Offer {
-	o := &Offer{transport: &signalpb.Transport{}, bundled: true, earlier: earlier, own: true}
+func Imagine(kinds []Kind, earlier uint64, player Player) *Offer {
+	o := &Offer{player: player, transport: &signalpb.Transport{}, bundled: true, earlier: earlier, own: true}
 	for mid, kind := range kinds {
 		words := strings.Fields(ownSections[kind][0])
 		m := &pion.MediaDescription{MediaName: pion.MediaName{Media: string(kind), Protos: strings.Split(words[0], "/"), Formats: words[1:]}}

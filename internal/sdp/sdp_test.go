@@ -37,7 +37,7 @@ func captured(t testing.TB, name string) string {
 
 // accept publishes the sections that only send, and plays the others.
 func accept(text string) (offer *sdp.Offer, tracks []*signalpb.Track, err error) {
-	if offer, err = sdp.ParseOffer(text); err != nil {
+	if offer, err = sdp.ParseOffer(text, sdp.OneCodec); err != nil {
 		return nil, nil, err
 	}
 	for i, s := range offer.Sections {

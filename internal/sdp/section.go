@@ -37,6 +37,8 @@ type Section struct {
 	Stream, Track string
 	// Stereo asks for two channels of the sound that is published, and Continuous for its silences too. Stereo is always continuous, as music should be.
 	Stereo, Continuous bool
+	// OneStream refuses simulcast, so that the client sends only the first stream that it has offered.
+	OneStream bool
 
 	offer      *Offer
 	name       pion.MediaName
@@ -107,8 +109,14 @@ func (s *Section) Reserve() {
 	}
 }
 
-// Codecs returns all that a room carries.
+// Codecs returns those that nearly every client has.
 func Codecs() []signalpb.Codec { return []signalpb.Codec{opus, vp8, h264} }
+
+// Offers reports whether the client could send or play one of some codecs in the section.
+func (s *Section) Offers(codecs []signalpb.Codec) bool {
+	_, err := s.choose(codecs, s.Sends)
+	return err == nil
+}
 
 // Publish accepts what the client sends in the section, in whichever of some codecs it prefers, and returns that as a track.
 func (s *Section) Publish(source signalpb.Source, codecs []signalpb.Codec) (*signalpb.Track, error) {
@@ -116,7 +124,24 @@ func (s *Section) Publish(source signalpb.Source, codecs []signalpb.Codec) (*sig
 	if err != nil {
 		return nil, err
 	}
-	if err := s.accept(chosen[:1]); err != nil {
+	return s.publish(source, chosen[:1])
+}
+
+// PublishEither is Publish for a track that may change between two codecs. The answer asks for the first.
+func (s *Section) PublishEither(source signalpb.Source, first, second signalpb.Codec) (*signalpb.Track, error) {
+	var both []format
+	for _, c := range []signalpb.Codec{first, second} {
+		chosen, err := s.choose([]signalpb.Codec{c}, true)
+		if err != nil {
+			return nil, err
+		}
+		both = append(both, chosen...)
+	}
+	return s.publish(source, both)
+}
+
+func (s *Section) publish(source signalpb.Source, chosen []format) (*signalpb.Track, error) {
+	if err := s.accept(chosen); err != nil {
 		return nil, err
 	}
 	// The orientation is left out, since not every viewer can turn a picture. The sender then does.
@@ -124,7 +149,7 @@ func (s *Section) Publish(source signalpb.Source, codecs []signalpb.Codec) (*sig
 	s.acceptSent(pion.AudioLevelURI, &t.AudioLevelExtension)
 	labelled := s.acceptSent(pion.SDESMidURI, &t.MidExtension)
 	layers := s.simulcast()
-	if labelled && layers != nil && s.acceptSent(pion.SDESRTPStreamIDURI, &t.RidExtension) {
+	if labelled && layers != nil && !s.OneStream && s.acceptSent(pion.SDESRTPStreamIDURI, &t.RidExtension) {
 		s.acceptSent(pion.SDESRepairRTPStreamIDURI, &t.RepairedRidExtension)
 	} else {
 		layers = []*signalpb.Layer{s.onlyLayer()}

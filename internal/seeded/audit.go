@@ -91,11 +91,10 @@ func (t *simTransport) auditRTP(from *Worker, datagram []byte) *simPacket {
 	if claim := t.c.room.Claim; epoch == uint32(claim.Epoch) && from.ID != claim.Owner.Id {
 		w.Seen[relayedPackets]++
 	}
-	sequence := binary.BigEndian.Uint16(p.GetExtension(sequenceID))
-	if ends, begun := t.sequences[epoch]; begun {
-		t.sequences[epoch] = [2]uint16{ends[0], sequence}
+	if number := p.GetExtension(sequenceID); number != nil {
+		t.noteSequence(epoch, binary.BigEndian.Uint16(number))
 	} else {
-		t.sequences[epoch] = [2]uint16{sequence, sequence}
+		w.Require(p.isPosted(), "P5", "%s sends %s media with no transport-wide sequence number", from.Name, name)
 	}
 	// Only a packet that is not the newest epoch's next can break the order.
 	if epoch != s.epoch || epoch != t.newest || p.index != s.last+1 {
@@ -106,6 +105,17 @@ func (t *simTransport) auditRTP(from *Worker, datagram []byte) *simPacket {
 	s.epoch, s.last, t.newest = epoch, p.index, max(t.newest, epoch)
 	return p
 }
+
+func (t *simTransport) noteSequence(epoch uint32, sequence uint16) {
+	if ends, begun := t.sequences[epoch]; begun {
+		t.sequences[epoch] = [2]uint16{ends[0], sequence}
+	} else {
+		t.sequences[epoch] = [2]uint16{sequence, sequence}
+	}
+}
+
+// isPosted reports whether the packet holds a route.
+func (p *simPacket) isPosted() bool { return !p.Padding && p.CSRC[1] == 0 }
 
 func (t *simTransport) play(p *simPacket) {
 	c, w, s := t.c, t.c.w, t.streams[p.SSRC]
@@ -123,7 +133,7 @@ func (t *simTransport) play(p *simPacket) {
 	s.highest, s.news = max(s.highest, p.index), true
 
 	epoch := c.mark&^(1<<32-1) | uint64(p.CSRC[0])
-	posted := !p.Padding && p.CSRC[1] == 0
+	posted := p.isPosted()
 	if !p.Padding && !posted {
 		t.frames[[2]uint32(p.mark())]++
 	}

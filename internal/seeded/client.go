@@ -107,7 +107,7 @@ func (c *Client) dial() {
 	}
 	near.Send(&signalpb.ClientMessage{Position: c.position, Kind: &signalpb.ClientMessage_Resume{Resume: &signalpb.Resume{
 		Participant: c.id, Secret: c.secret, Position: c.position, Ticket: c.ticket,
-		Ssrcs: c.transport.route.GetSsrcs(), TransportSequence: c.transport.route.GetTransportSequence(),
+		Ssrcs: c.transport.route.GetSsrcs(), TransportSequence: c.transport.announced,
 	}}})
 }
 

@@ -56,6 +56,34 @@ func TestAGatewayDTLSSessionEndsSoonAfterItsGateway(t *testing.T) {
 	})
 }
 
+// Her client backs off while it finds no gateway, and may not try again until 8 s after one is back.
+func TestAGatewayDTLSSessionWaitsWhileThereIsNoGateway(t *testing.T) {
+	waitsForAGateway(t, &clusterpb.Standing{NoGateways: true})
+}
+
+func TestAGatewayDTLSSessionWaitsWhileNoGatewayReachesAWorker(t *testing.T) {
+	waitsForAGateway(t, &clusterpb.Standing{AllBlind: true})
+}
+
+func waitsForAGateway(t *testing.T, meanwhile *clusterpb.Standing) {
+	atDesk(t, func(d *desk) {
+		ada, bob := d.joinWithGatewayDTLS("ada"), d.join(d.admission("bob"))
+		left := func() bool {
+			return slices.ContainsFunc(bob.events, func(e *signalpb.Event) bool { return e.GetLeft() != nil })
+		}
+		ada.sendKeys()
+		ada.hangUp()
+		statuses := &d.w.workerOf(d.claim().Owner).Shards
+		statuses.Note(0, meanwhile)
+		d.w.Run(7 * second)
+		statuses.Note(0, &clusterpb.Standing{})
+		d.w.Run(owner.GatewayLossTimeout - second)
+		expect(t, "she has left early", left(), false)
+		d.w.Run(4 * second)
+		expect(t, "she has left", left(), true)
+	})
+}
+
 func TestAnExtendedTransportKeepsItsKeysAndItsNumbers(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		const publish, invalid = `publish{source:SOURCE_CAMERA codec:CODEC_VP8 mid:"1" layers{}}`, signalpb.Error_CODE_INVALID

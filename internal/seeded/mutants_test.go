@@ -3,6 +3,8 @@
 package seeded
 
 import (
+	"flag"
+	"fmt"
 	"os/exec"
 	"path"
 	"path/filepath"
@@ -15,6 +17,8 @@ import (
 
 	"github.com/lanternwork/lantern/internal/mutate"
 )
+
+var mutantSeeds = flag.Int("mutant-seeds", 0, "also count in how many of this many random schedules each mutant fails")
 
 // mutant is the product with one rule left out, the schedule that shows why the rule is there,
 // and the promises that the schedule then finds broken. Package mutate says how to write the edits.
@@ -53,7 +57,8 @@ var mutants = []mutant{
 	{"a join takes effect once", TestAJoinCommitsAndItsOwnerDies, "P1", edits{mutate.False("join-once"), mutate.Zero("join-time")}},
 	{"a join that was passed on is never refused", TestARetriedJoinOvertakesItsFirstAttempt, "P1", edits{mutate.True("retried-join"), mutate.True("repeated-refusal"), mutate.Zero("join-time")}},
 	{"an owner stands by its refusals", TestARetriedChangeOvertakesItsFirstAttempt, "P1", edits{mutate.True("refusals-stand")}},
-	{"changes are refused in an outage", TestAnOutageOutlastsEveryBlockAndTimeout, "P7", edits{mutate.Value("change-in-outage", "${no-backlog}")}},
+	{"a call with its DTLS in a gateway waits for one to run", TestAGatewayDTLSSessionWaitsWhileThereIsNoGateway, "expectation", edits{mutate.False("await-gateways")}},
+	{"changes are refused in an outage", TestARetryIsRefusedInAnOutage, "P7", edits{mutate.Value("change-in-outage", "${no-backlog}")}},
 	{"timeouts stop in an outage", TestTimeoutsStopInAnOutage, "P1", edits{mutate.True("timeouts-stop")}},
 	{"history outlives a snapshot", TestAClientIsAwayAcrossASnapshotAndACrash, "P2", edits{mutate.Value("keep-history", "$1 + 1")}},
 	{"a resume brings an idle feed up to date", TestAnIdleClientIsBrieflyAwayAtEverySnapshot, "P2", edits{mutate.False("idle-feed")}},
@@ -165,6 +170,14 @@ var mutants = []mutant{
 	{"a withdrawal lets no guest in", TestRandomSchedulesOfOnlookers, "P1", edits{mutate.False("withdrawal")}},
 	{"a dropped guest's token counts for a while", TestRandomSchedulesOfOnlookers, "P1", edits{mutate.False("guests-grace")}},
 	{"an expired token admits no newcomer", TestRandomSchedulesOfRepeats, "P1", edits{mutate.False("expired-token")}},
+	{"an Assign tells of its commit", TestARoomThatIsYoungerThanTheLastHeartbeatIsHandedBack, "expectation", edits{mutate.Skip("assign-progress")}},
+
+	// Usage.
+	{"a meter is read as it grows", TestAShortStayIsBilledWithinOnePercentThroughCrashes, "usage", edits{mutate.Statement("read-on-growth", "grown := false")}},
+	{"a reading replaces what was counted", TestAShortStayIsBilledWithinOnePercentThroughCrashes, "usage", edits{mutate.Skip("reading-replaces")}},
+	{"a stale reading is not used", TestAStaleReadingGivesWayToTheEstimate, "usage", edits{mutate.True("stale-reading")}},
+	{"a replaced owner's readings are dropped", TestAReplacedOwnersBytesAreNotBilled, "usage", edits{mutate.False("zombie-reading")}},
+	{"a standby passes its readings on", TestAStandbyThatIsPassedOverPassesItsReadingsOn, "usage|expectation", edits{mutate.Skip("pass-readings-on")}},
 
 	// Indexes.
 	{"a crash claim brings new blocks", TestEveryWorkerDies, "P4", edits{mutate.Skip("new-blocks"), keepFloors}},
@@ -185,6 +198,9 @@ var mutants = []mutant{
 
 	// Standbys.
 	{"somebody with no signalling is sent her route in the media", TestSomebodyWithoutSignallingKeepsTheirMediaPastADrainsDeadline, "P6", edits{mutate.False("post-routes")}},
+	{"a successor stops waiting for a resume", TestACrashAtTheEndOfAnOutageNeedsNoGateway, "P6", edits{mutate.Skip("renew-unresumed")}},
+	{"with no resume, every slot gets a fresh SSRC", TestACrashAtTheEndOfAnOutageNeedsNoGateway, "P5", edits{mutate.Skip("renew-all")}},
+	{"a check brings the client's sequence", TestACrashAtTheEndOfAnOutageNeedsNoGateway, "P5", edits{mutate.Skip("sequence-by-check")}},
 	{"a check confirms new SSRCs", TestSomebodyWithoutSignallingKeepsTheirMediaThroughALongOutage, "P7", edits{mutate.Skip("confirm-by-check")}},
 	{"a nomination names the slots that have rolled", TestSlotsWithNewSSRCsReturnThroughTheStandbyWithNoGateway, "P6", edits{mutate.Skip("nominate-rolled")}},
 	{"a standby nominates after its claim", TestMediaReturnsThroughTheStandbyWithNoGateway, "P6", edits{mutate.Skip("nominate")}},
@@ -222,8 +238,8 @@ var mutants = []mutant{
 	{"the old owner relays from clients", TestADrainLosesNoFrameAndNeedsNoKeyframe, "P6", edits{mutate.Skip("relay-from-clients")}},
 	{"a successor gives up on a handoff state", TestASuccessorCannotReachAHealthyOldOwner, "P6", edits{mutate.False("handoff-timeout")}},
 	{"packets carry their epoch", TestEveryWorkerDies, "P3", edits{mutate.Value("packet-epoch", "2")}},
-	{"a stalled worker falls silent", TestAZombieThatWakesSendsNothing, "P3", edits{mutate.False("stall-timeout")}},
-	{"a stalled old owner drops what was relayed", TestAnOldOwnerThatStallsDiscardsWhatWasRelayed, "P3", edits{mutate.Skip("stale-to-next")}},
+	{"a stalled worker falls silent", TestAZombieThatNobodyHasToldSendsNothingAfterAShortPause, "P3", edits{mutate.False("stall-timeout")}},
+	{"a stalled old owner drops what was relayed", TestAnOldOwnerThatStallsDiscardsWhatWasRelayedToAnAbsentClient, "P3", edits{mutate.Skip("stale-to-next")}},
 	{"a stalled successor drops what was relayed", TestASuccessorThatStallsDiscardsWhatWasRelayed, "P3", edits{mutate.Skip("stale-to-previous"), mutate.Skip("stale-to-next")}},
 	{"a new transport starts a new run", TestAPublisherComesBackInAnotherPartition, "P6", edits{mutate.Skip("new-run")}},
 	{"old deaths are no mass failure", TestANewLeaderDoesNotTakeOldDeathsForAMassFailure, "P6", edits{mutate.False("old-deaths")}},
@@ -260,14 +276,16 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()
 			binary := buildMutant(t, source, m.edits)
-			// Both runs are meant to fail.
-			out, _ := playSchedule(binary, m.schedule, "-seeds=100")
+			out, _ := playSchedule(binary, m.schedule, "-seeds=100") // It is meant to fail.
 			broken := regexp.MustCompile("(?:" + m.breaks + ") broken: .*").FindString(out)
 			if broken == "" {
 				t.Fatalf("%s should find %s broken:\n%s", testName(m.schedule), m.breaks, out)
 			}
-			out, _ = playSchedule(binary, TestRandomSchedules, "-test.parallel=1", "-seeds=40")
-			t.Logf("%s; %d of 40 random schedules fail", broken, strings.Count(out, "--- FAIL: "+testName(TestRandomSchedules)+"/"))
+			t.Log(broken)
+			if *mutantSeeds > 0 {
+				out, _ = playSchedule(binary, TestRandomSchedules, "-test.parallel=1", fmt.Sprint("-seeds=", *mutantSeeds))
+				t.Logf("%d of %d random schedules fail", strings.Count(out, "--- FAIL: "+testName(TestRandomSchedules)+"/"), *mutantSeeds)
+			}
 		})
 	}
 }
@@ -304,6 +322,9 @@ func markedSource(t *testing.T) *mutate.Source {
 	return source
 }
 
+// Most of a mutant's time goes into building it.
+const quickCompiler, quickLinker = "-gcflags=github.com/lanternwork/lantern/...=-N -l -dwarf=false", "-ldflags=-s"
+
 // buildMutant returns the path of this package's tests, compiled with some edits.
 func buildMutant(t *testing.T, source *mutate.Source, changes edits) string {
 	dir := t.TempDir()
@@ -312,7 +333,7 @@ func buildMutant(t *testing.T, source *mutate.Source, changes edits) string {
 		t.Fatal(err)
 	}
 	binary := filepath.Join(dir, "mutant.test")
-	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary).CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "test", "-c", "-vet=off", quickCompiler, quickLinker, "-overlay", overlay, "-o", binary).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	return binary

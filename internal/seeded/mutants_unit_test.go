@@ -24,6 +24,8 @@ var unitMutants = []struct {
 	{"a stall empties the inboxes", "media/plane", "TestNoCoreSendsAfterAStallUntilItHearsFromAClient", edits{mutate.Value("stalled-inbox", "part.closed")}},
 
 	{"a gateway acknowledges only what has committed", "livekit/rtc", "TestACrashInAStoreOutageLosesNoPacket", edits{mutate.Statement("withhold-sack", "c.safe = true")}},
+	{"an earlier association's marks are passed over", "livekit/rtc", "TestPacketsThatARestartLostAreRepeatedAtAnotherGateway", edits{mutate.True("marks-since-restart")}},
+	{"a packet that new keys have cost is a rejoin", "livekit/rtc", "TestAPacketThatARestartLostForGoodIsARejoin", edits{mutate.False("gap-after-restart")}},
 	{"a token's position is before her notes", "livekit/rtc", "TestACrashLosesNoPacketOfWhichOnlyTheStartHasCome", edits{mutate.Statement("notes-position", "state.Connections[0].Resume.Position = state.Delivered")}},
 	{"a successor outranks what its feed has shown", "livekit/rtc", "TestASuccessorOutranksAPredecessorWhoseRequestCommitsLate", edits{mutate.Skip("outrank-feed")}},
 
@@ -35,6 +37,8 @@ var unitMutants = []struct {
 	{"a slot that the answer lacks is not probed", "media", "TestAnUnsignalledClientGetsOnlyTheSSRCsOfItsAnswerThroughTwentyCrashes", edits{mutate.Skip("unused-slots")}},
 	{"a player that is out of reach is given up", "media", "TestAnUnsignalledViewerWhoHasMissedTooManyJumpsChangesSSRC", edits{mutate.True("stranded")}},
 	{"media waits for a passive client's keys", "media/plane", "TestAPassiveClientIsCalledAndItsFirstKeyframeWaitsForItsKeys", edits{mutate.Skip("early-media")}},
+	{"a drain takes a handshake along", "media/plane", "TestASuccessorLogsTheKeysOfAHandshakeOnlyIfItsLogLacksThem", edits{mutate.Skip("handshake-moves")}},
+	{"a handshake's keys are logged once", "media/plane", "TestASuccessorLogsTheKeysOfAHandshakeOnlyIfItsLogLacksThem", edits{mutate.False("keys-logged-once")}},
 	{"a report takes no index of a rotated control slot", "media", "TestAPlayersSenderReportsComeAloneAndNeverShareAnIndex", edits{mutate.Value("report-index", "s.unused")}},
 
 	{"a worker that is short of memory refuses bulk", "gateway", "TestAWorkerThatIsShortOfMemoryRefusesHeavySenders", edits{mutate.False("worker-memory")}},
@@ -43,9 +47,16 @@ var unitMutants = []struct {
 	{"a candidate waits for distant votes", "store", "TestDistantNodesBecomeReadyAndReplaceALeader", edits{mutate.Value("election-distance", "1")}},
 	{"a node waits for distant peers", "store", "TestDistantNodesBecomeReadyAndReplaceALeader", edits{mutate.Value("peer-distance", "0 * ($)")}},
 	{"a leader waits for distant answers", "store", "TestARoundTripThatLeapsMakesChangesSlowAndIsNoOutage", edits{mutate.False("excuse-followers")}},
+	{"a slow leader says that it has a quorum", "store", "TestARoundTripThatLeapsMakesChangesSlowAndIsNoOutage", edits{mutate.Skip("state-for-heartbeat")}},
 	{"of two requests that cross, one wins", "store", "TestAnElectionAcrossRegionsTakesOneRound", edits{mutate.False("crossed-votes")}},
 	{"a distant suspect has time to answer", "health", "TestADistantWorkerHasTimeToAnswerAfterAShortStall", edits{mutate.Value("probe-distance", "0 * ($)")}},
 	{"a suspect's heartbeat is due", "health", "TestADeadWorkerStaysLostOnceItsObserversHaveForgottenIt", edits{mutate.Skip("suspect-is-due")}},
+	{"a distant newcomer has time for its first heartbeat", "health", "TestADistantNewcomerHasTimeForItsFirstHeartbeat", edits{mutate.Value("newcomer-distance", "$1")}},
+	{"one observer's word makes a heartbeat due", "health", "TestAWorkerThatDiesWithItsObserversIsLostInTime", edits{mutate.False("missed-is-due")}},
+	{"a new leader asks every worker", "health", "TestAWorkerThatDiesWithItsObserversIsLostInTime", edits{mutate.False("new-leader-asks")}},
+	{"only a silent leader is replaced in a hurry", "store", "TestAHurriedElectionReplacesOnlyASilentLeader", edits{mutate.True("hurry-needs-silence")}},
+	{"a transfer outlasts a slow commit", "store", "TestASlowLeaderHandsOverAtTheFirstTry", edits{mutate.Skip("keep-transferring")}},
+	{"a starved node stands last", "store", "TestAStarvedNodeDoesNotSucceedACrashedLeader", edits{mutate.False("starved-stands-last")}},
 
 	// Restores.
 	{"a log goes on only with a proof that its branch is the present one", "store/member", "TestRandomSchedulesOfRestores", edits{mutate.False("rival-branch")}},
@@ -99,6 +110,22 @@ var unitMutants = []struct {
 	{"all gateways are asked about a disputed worker", "placement", "TestWorkersThatMostGatewaysCannotReachAreFailedInTime", edits{mutate.False("inquiries")}},
 	{"a gateway without the store takes a larger sample", "gateway", "TestAGatewayInAMinorityIsNotMisledByItsSample", edits{mutate.Skip("roll-call")}},
 
+	// Planned moves and standbys.
+	{"planned moves pause at a takeover", "placement", "TestADrainWaitsUntilATakeoverIsOver", edits{mutate.Value("storm-wait", "0 * $")}},
+	{"they pause for longer when a zone is lost", "placement", "TestADrainWaitsUntilATakeoverIsOver", edits{mutate.Skip("long-storm")}},
+	{"a deadline cuts that pause short", "placement", "TestADeadlineIsMetThoughAZoneIsLost", edits{mutate.Value("storm-wait", "max($, 5*time.Second)")}},
+	{"a drain waits for people whose gateway is silent", "placement", "TestADrainToANewStandbyWaitsWhileAGatewayIsSilent", edits{mutate.Value("untold-wait", "$ && false")}},
+	{"a hot worker's rooms get standbys slowly", "placement", "TestAHotWorkersRoomsGetNewStandbysSlowly", edits{mutate.False("hot-standbys")}},
+	{"no room moves between starved workers", "placement", "TestNoRoomMovesFromOneStarvedWorkerToAnother", edits{mutate.False("starved-refuge")}},
+	{"a starved standby is passed over", "placement", "TestNoRoomMovesFromOneStarvedWorkerToAnother", edits{mutate.True("standby-accepts")}},
+	{"a starved fleet's silences are stalls", "placement", "TestWorkersThatAreAllStarvedOutlastTheirStalls", edits{mutate.False("starved-fleet")}},
+	{"a drain names the next standby", "placement", "TestARoomIsNeverWithoutAStandbyInAnotherZoneAfterADrain", edits{mutate.Skip("standby-with-claim")}},
+	{"it does so no sooner than its claim", "store/lead", "TestADrainsClaimBringsTheNextStandby", edits{mutate.False("standby-until-claim")}},
+	{"a former standby takes over", "placement", "TestARoomThatLosesItsOwnerAndItsDestinationGoesToItsFormerStandby", edits{mutate.Skip("former-standby")}},
+	{"a new leader knows former standbys", "store/lead", "TestANewLeaderKnowsTheFormerStandby", edits{mutate.Skip("recall-former")}},
+	{"a standby that drains takes over", "placement", "TestACrashGoesToAStandbyThatHasJustBegunToDrain", edits{mutate.False("draining-standby")}},
+	{"a small fleet is slow to quarantine", "placement", "TestUnluckyRoomsNeverWait", edits{mutate.Skip("small-fleet-bias")}},
+
 	// Relays.
 	{"a drain's successor waits for the relay", "media/plane", "TestADrainsSuccessorKeepsItsPacketsUntilARelayAnswers", edits{mutate.False("keep-for-relay")}},
 	{"only fresh media moves a relayed client", "media/plane", "TestACheckMovesARelayedClientOnlyUntilItHasSentMedia", edits{mutate.True("fresh-address")}},
@@ -117,6 +144,23 @@ var unitMutants = []struct {
 	{"a lost grant ends what may be resumed", "room", "TestAMuteOrALostGrantEndsWhatMayBeResumed", edits{mutate.True("grant-ends-resuming")}},
 	{"resumed sound is heard once", "../client", "TestResumedSoundIsHeardOnce", edits{mutate.False("hear-once")}},
 	{"resumed video must follow on", "../client", "TestResumedVideoIsPlayedOnlyIfItFollowsOn", edits{mutate.False("resumed-follows")}},
+
+	// Parity.
+	{"parity takes an index of its own", "media", "TestOnlyADistantLossyViewerGetsParity", edits{mutate.Skip("inserted-index")}},
+	{"a publisher's parity takes an index of its own", "../client", "TestACamerasParityUsesNoIndexTwice", edits{mutate.Statement("uplink-parity-index", "$; e.media.index--")}},
+	{"a request for parity is answered under a fresh index", "media", "TestRepairsFindTheirPacketsAmongParityAcrossADrain", edits{mutate.Value("parity-excuse-stream", "s.indexes.Media()")}},
+	{"parity leaves the indexes that an outage needs", "media", "TestParityTakesNoIndexesThatAStoreOutageWillNeed", edits{mutate.True("parity-leaves-indexes")}},
+	{"parity goes between frames", "media", "TestOnlyADistantLossyViewerGetsParity", edits{mutate.False("parity-between-frames")}},
+	{"parity brings nothing back from a mute", "media", "TestParityBringsNothingBackFromAMute", edits{mutate.False("repair-within-run")}},
+	{"parity brings back no packet of an older epoch", "../client", "TestANewEpochsParityBringsNoOlderPacketBack", edits{mutate.False("parity-of-one-epoch")}},
+
+	// The silence gate.
+	{"a voice opens the gate at once", "media", "TestAMicrophoneThatHoldsOnlyNoiseIsNotForwardedAndLosesNoSyllable", edits{mutate.Statement("voice-opens-gate", "if g.Open($2) || $2%(100*time.Millisecond) == 0 { $ }")}},
+	{"a whisper is a voice", "media", "TestAMicrophoneThatHoldsOnlyNoiseIsNotForwardedAndLosesNoSyllable", edits{mutate.Value("least-voice", "speech")}},
+	{"the gate stays open after a word", "media", "TestAMicrophoneThatHoldsOnlyNoiseIsNotForwardedAndLosesNoSyllable", edits{mutate.Value("gate-lingers", "$1 == g.voiced")}},
+	{"a successor's gate starts open", "media", "TestAWhisperThatACrashInterruptsGoesOn", edits{mutate.Statement("gate-starts-open", "$; g.lastNoise = span{loudness, loudness}")}},
+	{"a recorder gets the noise too", "media", "TestAMicrophoneThatHoldsOnlyNoiseIsNotForwardedAndLosesNoSyllable", edits{mutate.True("noise-only-for-livekit")}},
+	{"silence leaves no hole in the numbers", "media", "TestAShortSilenceLeavesNoHoleThatLooksLikeALoss", edits{mutate.False("silence-is-no-loss")}},
 }
 
 func TestEachRuleIsNeededInItsPackage(t *testing.T) {
@@ -128,7 +172,8 @@ func TestEachRuleIsNeededInItsPackage(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			test := exec.Command("go", "test", "-count=1", "-vet=off", "-run=^"+m.test+"$", "../"+m.pkg)
+			// Some tests draw their timeouts at random, as Raft does, and so catch a mutant only in most runs.
+			test := exec.Command("go", "test", "-count=3", "-failfast", "-vet=off", quickLinker, "-run=^"+m.test+"$", "../"+m.pkg)
 			test.Env = append(test.Environ(), "GOFLAGS=-buildvcs=false -overlay="+overlay) // The test may build servers too.
 			out, _ := test.CombinedOutput()                                                // It is meant to fail.
 			if !strings.Contains(string(out), "--- FAIL: "+m.test) && !strings.Contains(string(out), "panic: ") {

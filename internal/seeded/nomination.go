@@ -37,7 +37,7 @@ type controlledICE struct {
 	// confirms has it take changed SSRCs from a nomination, as the Go client does and no browser can.
 	confirms bool
 	// confirmation is that of the last posted route which asked for one.
-	confirmation string
+	confirmation *ice.Confirmation
 }
 
 type checkedPair struct {
@@ -112,7 +112,7 @@ func (a *controlledICE) receive(from netip.AddrPort, m *stun.Message) {
 	}
 	answer := []stun.Setter{m, stun.BindingSuccess}
 	if ssrcsChanged, found := m.Attributes.Get(ice.AttrSSRCs); found && a.confirms {
-		answer = append(answer, ssrcsChanged)
+		answer = append(answer, ice.Confirm{SSRCs: ice.ParseSSRCs(ssrcsChanged.Value), Sequence: t.announced})
 		for _, ssrc := range ice.ParseSSRCs(ssrcsChanged.Value) {
 			t.told[ssrc] = true
 		}

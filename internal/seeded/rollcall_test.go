@@ -4,9 +4,12 @@ package seeded
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -93,6 +96,21 @@ func TestTheLatestOwnerHandsARoomBack(t *testing.T) {
 	})
 }
 
+func TestARoomThatIsYoungerThanTheLastHeartbeatIsHandedBack(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		s := d.w.Store
+		s.callsRoll = true
+		d.w.Run(time.Second)
+		s.nextLeaderHeartbeat = d.w.Now + time.Hour
+		d.w.Run(20 * ms)
+		restore := d.backUpDisks()
+		d.command(&clusterpb.Command{Create: true, Change: changeOf(`policy {locked: true}`)})
+		restore()
+		expect(t, "the room is back", d.claim() != nil, true)
+		expect(t, "a stranger gets in", d.arrive(d.asking("stranger")).attached != nil, false)
+	})
+}
+
 func TestALeaderThatFallsInTheRollCallLeavesItToTheNext(t *testing.T) {
 	inEachDisaster(t, func(t *testing.T, d *desk, prepare func(*desk) func()) {
 		strike := prepare(d)
@@ -169,4 +187,63 @@ func TestAnOwnerThatMissedOneRollCallReplacesNothingAtTheNext(t *testing.T) {
 		d.backUpDisks()()
 		expect(t, "a stranger gets in", d.arrive(d.asking("stranger")).attached != nil, false)
 	})
+}
+
+// Somebody whom only an old disk has may have left since, and must not be billed again.
+func TestANewEraEndsTheSessionsOfARoomThatWasHandedBackWithTheirSummaries(t *testing.T) {
+	for name, handedBack := range map[string]bool{"handed back": true, "from an old disk": false} {
+		t.Run(name, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				d.w.Store.callsRoll = handedBack
+				d.arrive(d.asking("ada"))
+				strike := disasters["a declared restore"](d)
+				d.arrive(d.asking("bob"))
+				d.about("ada", `leave {}`)
+				strike()
+				expect(t, "the summaries", d.billed(), map[bool]string{true: "ada bob"}[handedBack])
+			})
+		})
+	}
+}
+
+func TestTheSummariesOfAHandBackThatBeganNoEraAreNotBilledLater(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.w.Store.callsRoll = true
+		d.arrive(d.asking("bob"))
+		restore := disasters["a restore"](d)
+		d.arrive(d.asking("ada"))
+		restore()
+		d.w.Store.callsRoll = false
+		d.about("ada", `leave {}`)
+		disasters["a declared restore"](d)()
+		expect(t, "the summaries", d.billed(), "ada")
+	})
+}
+
+// The room's standby has followed the counts, but only an owner hands a room back.
+func TestSessionsAreBilledIfEveryDiskIsLostWithTheirOwner(t *testing.T) {
+	knownbug.Expect(t, "the summaries")
+	atDesk(t, func(d *desk) {
+		d.w.Store.callsRoll = true
+		d.arrive(d.asking("ada"))
+		d.w.Store.betweenLeaders(func() {
+			d.owner().Kill()
+			d.w.Store.restore = func() { d.w.Store.batches, d.w.Store.lineage = nil, d.w.Store.lineage+1 }
+		})
+		d.w.Run(5 * time.Second)
+		d.arrive(d.asking("bob"))
+		expect(t, "the summaries", d.billed(), "ada")
+	})
+}
+
+// billed lists the identities of all summaries in the room's log.
+func (d *desk) billed() string {
+	var identities []string
+	log := d.log()
+	for i, record := range log.Records {
+		for _, s := range orPanic(room.EntryOf(log.First+uint64(i), record)).GetSummaries() {
+			identities = append(identities, s.Identity)
+		}
+	}
+	return strings.Join(identities, " ")
 }

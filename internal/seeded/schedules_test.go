@@ -86,6 +86,22 @@ func TestAZombieThatWakesSendsNothing(t *testing.T) {
 	schedule(t, ShortBlocks, func(_ *World, r *Room) { r.Owner().Pause(2 * second) }, "CAUSE_FAILED")
 }
 
+// After a longer pause, all that waited at the socket is too old to be read in any case.
+func TestAZombieThatNobodyHasToldSendsNothingAfterAShortPause(t *testing.T) {
+	// Its clients must move on during the pause, and whether they have depends on the moment.
+	for before := 100 * ms; before <= 300*ms; before += 50 * ms {
+		t.Run(before.String(), func(t *testing.T) {
+			schedule(t, ShortBlocks, func(w *World, r *Room) {
+				zombie := r.Owner()
+				zombie.Isolate(3 * second)
+				zombie.hideFromWorkers(func() bool { return zombie.shards.isolated })
+				w.Run(before)
+				zombie.Pause(350 * ms)
+			}, "CAUSE_FAILED")
+		})
+	}
+}
+
 func TestASuccessorThatStallsDiscardsWhatWasRelayed(t *testing.T) {
 	// Whether relayed packets are on their way depends on the moment.
 	for _, after := range []time.Duration{5 * ms, 10 * ms, 20 * ms, 30 * ms, 50 * ms} {
@@ -102,6 +118,18 @@ func TestASuccessorThatStallsDiscardsWhatWasRelayed(t *testing.T) {
 func TestAnOldOwnerThatStallsDiscardsWhatWasRelayed(t *testing.T) {
 	schedule(t, ShortBlocks, func(w *World, r *Room) {
 		leave(300*ms, r.Clients[0])
+		r.at(handoffStateArrived, func() {
+			r.previous().Pause(2 * second)
+			w.after(150*ms, nil, r.Owner().Kill)
+		})
+		r.Owner().Drain()
+	}, "CAUSE_FAILED")
+}
+
+// A drain may wait for a client that has just lost its gateway, so this one loses it after the claim.
+func TestAnOldOwnerThatStallsDiscardsWhatWasRelayedToAnAbsentClient(t *testing.T) {
+	schedule(t, ShortBlocks, func(w *World, r *Room) {
+		r.at(claimCommitted, func() { leave(300*ms, r.Clients[0]) })
 		r.at(handoffStateArrived, func() {
 			r.previous().Pause(2 * second)
 			w.after(150*ms, nil, r.Owner().Kill)
@@ -264,6 +292,19 @@ func TestAnOutageOutlastsEveryBlockAndTimeout(t *testing.T) {
 		r.crash()
 		w.Rooms[1].crash()
 	}, "rolls", "checks of P7", "joins refused", "changes refused", "CAUSE_DRAINED")
+}
+
+// A gateway refuses first attempts itself. Only the owner can refuse a retry.
+func TestARetryIsRefusedInAnOutage(t *testing.T) {
+	schedule(t, ShortBlocks, func(w *World, r *Room) {
+		w.Store.Depose(10 * second)
+		w.Run(2 * second)
+		c := r.Clients[0]
+		underWay := func(r *simRequest) bool { return r.sends > 0 && r.asked > w.Store.fell+second }
+		w.Until(func() bool { return slices.ContainsFunc(c.undecided, underWay) })
+		c.Disconnect(100 * ms)
+		w.Run(9 * second)
+	}, "checks of P7", "changes refused")
 }
 
 func TestAnOwnerDiesWithItsBlocksUsedUp(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -70,6 +71,30 @@ func TestACrashLongAfterARestartOfTheStoreNeedsNoGateway(t *testing.T) {
 		w.Run(10 * second)
 		w.Require(w.Seen["rolls"] == ssrcChanges, "P6", "%d slots rolled at the crash", w.Seen["rolls"]-ssrcChanges)
 	}, "rolls", movesWithoutSignalling)
+}
+
+// crashAfterDrains has most store nodes restart, and ends a number of moves with a crash while nobody has signalling.
+func crashAfterDrains(t *testing.T, drains int) {
+	withStandbys(t, func(w *World, r *Room) {
+		w.Store.Depose(second)
+		w.Store.lineage++
+		w.Run(25 * second)
+		for range drains {
+			old := r.Owner()
+			w.addWorker()
+			old.Stopping.Store(true)
+			w.Until(func() bool { return old.dead })
+			w.Run(second)
+		}
+		r.crashUnannounced()
+	}, movesWithoutSignalling)
+}
+
+func TestTheLastCrashThatKeysOutlastNeedsNoGateway(t *testing.T) { crashAfterDrains(t, 14) }
+
+func TestACrashThatFindsKeysWornOutNeedsNoGateway(t *testing.T) {
+	knownbug.Expect(t, "has no media through the standby")
+	crashAfterDrains(t, 15)
 }
 
 func TestMediaReturnsThroughTheStandbyWithNoGateway(t *testing.T) {
@@ -242,6 +267,63 @@ func TestADrainThroughTheStandbyNeedsNoGatewayAndBarelyARelay(t *testing.T) {
 	}, "CAUSE_DRAINED")
 }
 
+func TestACrashJustAfterADrainNeedsNoGateway(t *testing.T) {
+	withStandbys(t, func(w *World, r *Room) {
+		successor := r.Standby()
+		r.Owner().Stopping.Store(true)
+		w.Until(func() bool { return r.Owner() == successor })
+		w.Run(200 * ms)
+		r.crashUnannounced()
+	}, "CAUSE_DRAINED", "CAUSE_FAILED")
+}
+
+func TestSomebodyWithNoSignallingKnowsTheNextStandbySoonAfterADrain(t *testing.T) {
+	for _, delay := range []time.Duration{0, 300 * ms, 600 * ms} { // Owners tick on a shared grid.
+		t.Run(delay.String(), func(t *testing.T) {
+			withStandbys(t, func(w *World, r *Room) {
+				successor := r.Standby()
+				r.cutSignalling(4 * second)
+				w.Run(delay)
+				r.Owner().Stopping.Store(true)
+				w.Until(func() bool { return r.Owner() == successor })
+				w.Run(700 * ms)
+				next := r.Standby()
+				successor.Kill()
+				w.Run(700 * ms)
+				r.requireMovedTo(next)
+				w.Run(4 * second)
+			}, "CAUSE_DRAINED", "CAUSE_FAILED")
+		})
+	}
+}
+
+// One zone has the old owner, its successor and the clients' gateways.
+func TestAZoneThatIsLostAtADrainsClaimNeedsNoGateway(t *testing.T) {
+	knownbug.Expect(t, "has no media through the standby")
+	withStandbys(t, func(w *World, r *Room) {
+		old, successor := r.Owner(), r.Standby()
+		old.Stopping.Store(true)
+		w.Until(func() bool { return r.Owner() == successor })
+		old.Kill()
+		successor.Kill()
+		for _, c := range r.Clients {
+			c.Disconnect(3 * second)
+		}
+		w.Run(2 * second)
+		r.requireMovedTo(r.Owner())
+	}, "CAUSE_DRAINED", "CAUSE_FAILED")
+}
+
+func TestAWorkerThatStopsStaysUntilItIsReplacedAsAStandby(t *testing.T) {
+	withStandbys(t, func(w *World, r *Room) {
+		w.addWorker()
+		standby := r.Standby()
+		standby.Stopping.Store(true)
+		w.Until(func() bool { return standby.dead })
+		w.Require(r.Standby() != standby, "P6", "the standby has gone before its replacement was named")
+	})
+}
+
 func TestADrainLosesNothingThoughThePairsToTheStandbyHaveDied(t *testing.T) {
 	withStandbys(t, func(w *World, r *Room) {
 		standby, requireNoLoss := r.Standby(), r.watchFrames()
@@ -329,6 +411,32 @@ func TestAStandbyTakesOverAtTheEndOfAnOutage(t *testing.T) {
 		w.Run(40*second - ms)
 		r.Owner().Kill()
 	}, "rolls", "checks of P7", "CAUSE_FAILED")
+}
+
+func TestACrashAtTheEndOfAnOutageNeedsNoGateway(t *testing.T) {
+	t.Parallel()
+	// In the long one every slot that plays changes SSRC, and the transport-wide sequence outruns the log.
+	for _, outage := range []time.Duration{4 * second, 150 * second} {
+		t.Run(outage.String(), func(t *testing.T) {
+			withStandbys(t, func(w *World, r *Room) {
+				standby, epoch := r.Standby(), uint32(r.Claim.Epoch)
+				r.Clients[0].transport.controlled.confirms = true
+				r.cutSignalling(outage + 10*second)
+				w.Store.Depose(outage)
+				w.Run(outage - ms)
+				r.Owner().Kill()
+				w.Until(func() bool { return r.Owner() == standby })
+				w.Run(1200 * ms)
+				for _, c := range r.Clients {
+					sent := c.transport.sequences
+					_, resumed := sent[epoch+1]
+					w.Require(!resumed || int16(sent[epoch+1][0]-sent[epoch][1]) > 0, "P5", "the sequence went from %v to %v", sent[epoch], sent[epoch+1])
+				}
+				r.requireMovedTo(standby)
+				w.Run(12 * second)
+			}, "CAUSE_FAILED", postedRoutes)
+		})
+	}
 }
 
 func TestEveryMishapAtEveryStepOfAHandoffToAStandby(t *testing.T) { playEveryMishap(t, 1) }

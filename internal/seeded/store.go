@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/room/epochs"
@@ -136,7 +138,7 @@ func (s *Store) elect() {
 	}
 	s.fenced = s.lineage
 	s.number++
-	cfg := lead.Config{Outage: s.w.Now - s.fell, Retention: 5 * time.Second, Lineage: s.lineage, Kept: s.kept}
+	cfg := lead.Config{Outage: s.w.Now - s.fell, Retention: 5 * time.Second, Lineage: s.lineage, Kept: s.kept, Progress: s.progress}
 	cfg.RollCall = s.callsRoll && s.table.Header().RollCallOwed
 	s.term = lead.New(s.w.clock(), s.table, cfg)
 	s.w.tell("the store has a leader")
@@ -304,6 +306,10 @@ func (c *simShards) dial() {
 			}
 		case c.leader == near:
 			c.synced = c.synced || m.GetSynced() != nil
+			if progress := m.GetAssign().GetProgress(); c.synced && progress > c.servedBeat.GetProgress() && c.servedBeat.GetTerm() == s.number {
+				c.servedBeat = proto.CloneOf(c.servedBeat)
+				c.servedBeat.Progress = progress
+			}
 			c.onMessage(0, m)
 		}
 	})

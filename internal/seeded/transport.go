@@ -18,7 +18,9 @@ import (
 	"github.com/lanternwork/lantern/internal/media/handshake"
 	"github.com/lanternwork/lantern/internal/media/ice"
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/room/summary"
 	"github.com/lanternwork/lantern/internal/udp"
+	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -32,17 +34,27 @@ const (
 
 // simHandshaker stands in for DTLS: a client's one flight has the keys, which begin with its fingerprint.
 type simHandshaker struct {
-	client handshake.Client
-	ended  bool
+	client   handshake.Client
+	ended    bool
+	progress handshake.Progress
 }
 
 func (simHandshaker) Start(client handshake.Client) handshake.Session {
-	return &simHandshaker{client: client}
+	h := &simHandshaker{client: client}
+	if client.Begun != nil {
+		for _, flight := range client.Begun.Received {
+			h.Receive(flight)
+		}
+	}
+	return h
 }
+
+func (h *simHandshaker) Progress() handshake.Progress { return h.progress }
 
 func (h *simHandshaker) Cancel() {}
 
 func (h *simHandshaker) Receive(flight []byte) {
+	h.progress.Received = append(h.progress.Received, bytes.Clone(flight))
 	switch keys := index.Keys(flight[1:]); {
 	case h.ended:
 	case bytes.HasPrefix(keys[:], h.client.Fingerprint):
@@ -97,6 +109,8 @@ type simTransport struct {
 	sequence    uint16
 
 	route *signalpb.Route
+	// announced is the highest transport-wide sequence number in any route.
+	announced uint32
 	// target is where media goes, and checking where the route points.
 	target, checking netip.AddrPort
 	answered, keyed  bool
@@ -107,6 +121,9 @@ type simTransport struct {
 	// cutOffFrom is a worker that no datagram passes to or from, or nil.
 	cutOffFrom        *Worker
 	checked, reported time.Duration
+
+	// passed counts the SRTP and SRTCP between it and workers that were serving its room.
+	passed summary.Bytes
 
 	// controlled is nil if the client takes workers for ICE-lite, as those of the last release do.
 	controlled *controlledICE
@@ -163,7 +180,7 @@ func (t *simTransport) follow(route *signalpb.Route, seamless bool) {
 			c.w.Seen["rolls"]++
 		}
 	}
-	t.route = route
+	t.route, t.announced = route, max(t.announced, route.TransportSequence)
 	if route.Confirm {
 		c.conn.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Confirm{Confirm: &signalpb.Confirm{Ssrcs: route.Ssrcs}}})
 	}
@@ -200,10 +217,10 @@ func (t *simTransport) followPosted(payload []byte) {
 	switch {
 	case !route.Confirm:
 	case t.controlled != nil:
-		t.controlled.confirmation = ice.Confirmation(route.Ssrcs)
+		t.controlled.confirmation = &ice.Confirmation{Digest: ice.Digest(route.Ssrcs), Sequence: t.announced}
 		t.controlled.restart()
 	default:
-		t.check(stun.RawAttribute{Type: ice.AttrSSRCs, Value: orPanic(binary.Append(nil, binary.BigEndian, route.Ssrcs))})
+		t.check(ice.Confirm{SSRCs: route.Ssrcs, Sequence: t.announced})
 	}
 }
 
@@ -211,8 +228,21 @@ const postedRoutes = "routes that came in the media"
 
 func (t *simTransport) send(to netip.AddrPort, datagram []byte) {
 	if w := t.c.w; w.sockets[to].of != t.cutOffFrom && !t.silent {
-		w.datagram(func() { w.sockets[to].arrive(udp.Datagram{Data: datagram, From: t.address}) })
+		w.datagram(func() {
+			t.passed.Uplink += t.billable(w.sockets[to].of, datagram)
+			w.sockets[to].arrive(udp.Datagram{Data: datagram, From: t.address})
+		})
 	}
+}
+
+// billable returns how many bytes of a datagram to or from a worker belong in a summary.
+func (t *simTransport) billable(sw *Worker, datagram []byte) uint64 {
+	r := t.c.room
+	serves := sw == r.Owner() || r.Claim.Cause == logpb.Claim_CAUSE_DRAINED
+	if srtp := datagram[0]>>6 == 2; !srtp || !serves || sw.dead || sw.paused {
+		return 0
+	}
+	return uint64(len(datagram))
 }
 
 func (t *simTransport) check(attributes ...stun.Setter) {
@@ -294,6 +324,7 @@ func (t *simTransport) sendRTP(track *simTrack, header rtp.Header, payload []byt
 
 // wire takes a datagram as it leaves a worker.
 func (t *simTransport) wire(from *simSocket, datagram []byte) {
+	t.passed.Downlink += t.billable(from.of, datagram)
 	var deliver func()
 	switch {
 	case datagram[0] < 4:

@@ -273,13 +273,7 @@ func (v *venue) apply(m *venueMeeting, e *signalpb.Event, entry *logpb.Entry) {
 			v.noteRemoval(s.identity, decided)
 		}
 	case *signalpb.Event_Barred:
-		v.noteRemoval(kind.Barred.Identity, decided)
-		for _, s := range m.participations {
-			if s.identity == kind.Barred.Identity && s.left == signalpb.Leave_REASON_TIMED_OUT && s.removedAt == 0 {
-				s.removedAt = w.Now
-				w.Seen["removals after a time-out"]++
-			}
-		}
+		v.noteAbsentRemoval(m, kind.Barred.Identity, decided)
 	case *signalpb.Event_Granted:
 		if absent := kind.Granted.UnlistedIdentity; kind.Granted.Participant == 0 {
 			last := v.lastParticipation(absent)
@@ -302,7 +296,7 @@ func (v *venue) apply(m *venueMeeting, e *signalpb.Event, entry *logpb.Entry) {
 			m.dropped[kind.Guest.Identity] = decided
 		}
 		if kind.Guest.State == signalpb.Guest_STATE_DENIED {
-			v.noteRemoval(kind.Guest.Identity, decided)
+			v.noteAbsentRemoval(m, kind.Guest.Identity, decided)
 		}
 	case *signalpb.Event_Message:
 		w.Require(!v.topics[kind.Message.Topic], "P1", "{%v} takes effect twice", e)
@@ -322,6 +316,17 @@ func (v *venue) apply(m *venueMeeting, e *signalpb.Event, entry *logpb.Entry) {
 
 func (v *venue) noteRemoval(identity string, decided time.Duration) {
 	v.removed[identity], v.lastRemoval[identity] = removal{decided, v.w.Now}, v.w.Now
+}
+
+// noteAbsentRemoval takes that of somebody who is not in the meeting. A denial is one too.
+func (v *venue) noteAbsentRemoval(m *venueMeeting, identity string, decided time.Duration) {
+	v.noteRemoval(identity, decided)
+	for _, s := range m.participations {
+		if s.identity == identity && s.left == signalpb.Leave_REASON_TIMED_OUT && s.removedAt == 0 {
+			s.removedAt = v.w.Now
+			v.w.Seen["removals after a time-out"]++
+		}
+	}
 }
 
 // sees is the checker's own reading of docs/api.md, for somebody without the full feed.

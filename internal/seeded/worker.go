@@ -44,6 +44,8 @@ type Worker struct {
 	late    time.Duration
 	// left holds the transports that had moved on when it woke from a stall.
 	left map[*simTransport]uint64
+	// stopDeadline is what it reports as the time left until it is killed, or 0.
+	stopDeadline time.Duration
 }
 
 type simOwner struct {
@@ -86,6 +88,7 @@ func (w *World) addWorker() {
 	sw.Plane = plane.New(sw.Now, simHandshaker{}, plainKeys{})
 	sw.Launch = func(o *owner.Owner) { sw.actors = append(sw.actors, &simOwner{Owner: o}) }
 	sw.Handoffs.Dial, sw.Handoffs.ViaGateway, sw.Invite = sw.dial, sw.askGateway, sw.invite
+	sw.Readings.Send = sw.sendReadings
 	sw.Background = func(task func()) { w.after(w.upTo(4*ms), &sw.process, task) }
 	if number%2 == 0 {
 		sw.Handoffs.SmallPrecopy = 0 // As for a room with heavy media.
@@ -117,9 +120,10 @@ func (sw *Worker) beatOnce() {
 		sw.exit()
 		return
 	}
-	beat.Capacity = 1000
+	beat.Capacity, beat.StopWithinMs = 1000, uint32(sw.stopDeadline.Milliseconds())
 	sw.lastBeat = beat
 	sw.Expire()
+	sw.ReadMeters()
 	sw.AdmitJoins(0)
 	if !sw.shards.isolated {
 		w.Store.observer.Heard(w.clock(), sw.self.Id, beat)
@@ -215,6 +219,13 @@ func (sw *Worker) dial(l *handoff.Link) {
 		})
 	})
 	w.after(0, &sw.process, func() { l.Connected(tap) })
+}
+
+// sendReadings stands for the UDP between workers.
+func (sw *Worker) sendReadings(to *logpb.Worker, datagram []byte) {
+	if peer := sw.w.workerOf(to); !peer.dead && peer.far == sw.far && !sw.w.losesReadings {
+		peer.Readings.Receive(datagram)
+	}
 }
 
 // askGateway stands for the gateway that passes evictions on. One that has lost the store is taken to have lost this worker too.

@@ -49,6 +49,8 @@ type World struct {
 	Controlled float64
 	// chatty has clients ask for changes all the time.
 	chatty bool
+	// losesReadings drops all that owners tell their standbys of people's bytes.
+	losesReadings bool
 	// screens has them publish screens, in packets of full size, in place of cameras.
 	screens bool
 	traps   []*trap

@@ -25,7 +25,7 @@ const (
 	Unreachable Health = iota
 	// NoQuorum means that nodes are heard, and none of them has a leader.
 	NoQuorum
-	// Slow means that a node has a leader, whose commits are late to arrive here.
+	// Slow means that a node has a leader, whose commits are late to arrive here, or that this process has just woken from a stall.
 	Slow
 	// Prompt means that the leader has lately shown that it commits.
 	Prompt
@@ -66,6 +66,7 @@ func (s *shard) untilDoubt() time.Duration { return s.promptFor() - (freshFor - 
 // While the leader is heard, the others need say nothing.
 func (s *shard) askWhileInDoubt(ctx context.Context) {
 	for wait, turn := doubtAfter, 0; ; {
+		s.stalls.looked(s.set.uptime(), s.heard() >= Slow, wait)
 		s.overdue.Reset(wait)
 		select {
 		case <-s.overdue.C:
@@ -88,6 +89,15 @@ func (s *shard) askWhileInDoubt(ctx context.Context) {
 }
 
 func (s *shard) health() Health {
+	heard := s.heard()
+	if heard < Slow && s.stalls.excuses(s.set.uptime()) {
+		return Slow
+	}
+	return heard
+}
+
+// heard goes only by what the nodes have lately said.
+func (s *shard) heard() Health {
 	if s.promptFor() > 0 {
 		return Prompt
 	}

@@ -158,6 +158,19 @@ func TestANewLeaderIsToldOfTheLastHeartbeatAndTheClock(t *testing.T) {
 	})
 }
 
+func TestANewLeaderIsToldOfAnAssignSinceTheLastHeartbeat(t *testing.T) {
+	play(t, func(t *testing.T, s *script) {
+		conn := s.accept(0)
+		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: 1, Progress: 7, Lineage: 3}}})
+		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Synced{Synced: &clusterpb.Synced{}}})
+		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Assign{Assign: &clusterpb.Assign{Progress: 8}}})
+		leaderHeartbeat(conn, 9)
+		if heard := s.receive(conn).GetLastLeaderHeartbeat(); heard.GetProgress() != 8 || heard.GetLineage() != 3 {
+			t.Errorf("the next leader was told {%v}", heard)
+		}
+	})
+}
+
 func TestCallFailsWhenLeaderHeartbeatsStop(t *testing.T) {
 	play(t, func(t *testing.T, s *script) {
 		if s.Available(0) {

@@ -181,9 +181,12 @@ func (c *coordinator) judge(servers *cluster.Cluster, faults *injector, report *
 	if err != nil {
 		return err
 	}
+	measured := evidence{controls, timeline.Faults}
+	everywhere := measured.everywhere()
 	parts, err := each(c, func(m *member) (check.Summary, error) {
 		own := timeline
-		own.Late = evidence{controls, timeline.Faults}.lateness(m.index)
+		own.Late = measured.lateness(m.index, c.workerHostsOf(m.index))
+		own.Late.Everywhere = everywhere
 		return call[check.Summary](c.ctx, m, "Judge", own)
 	})
 	if err != nil {

@@ -13,7 +13,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -25,6 +24,7 @@ import (
 	"github.com/lanternwork/lantern/internal/sim/check"
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 	"github.com/lanternwork/lantern/internal/sim/share"
+	"github.com/lanternwork/lantern/internal/sim/standstill"
 )
 
 func configure(t *testing.T, path string) sim.Config {
@@ -44,7 +44,7 @@ func passed(t *testing.T, report *sim.Report) {
 	t.Log(report.Summary())
 	if report.ExitCode() != 1 && report.Noise != "" && (report.Void != "" || report.PausedTileS > 0) {
 		_ = os.RemoveAll(report.Logs)
-		t.Skipf("NOT JUDGED: safety held, but %s. Missed: %v; tiles paused for %v s", report.Noise, report.Unjudged, report.PausedTileS)
+		t.Skipf(standstill.NotJudged+"%s: safety held, but %s. Missed: %v; tiles paused for %v s", t.Name(), report.Noise, report.Unjudged, report.PausedTileS)
 	}
 	if report.ExitCode() != 0 {
 		t.Fatalf("the exit status is %d", report.ExitCode())
@@ -69,9 +69,6 @@ const coresEach = 8
 func TestFaults(t *testing.T) {
 	turns := make(chan struct{}, max(runtime.NumCPU()/coresEach, 1))
 	paths, _ := filepath.Glob("testdata/faults/*.yaml") // The pattern is well formed.
-	if runtime.NumCPU() >= coresEach {
-		paths = slices.Insert(paths, 0, "../../scenarios/zone-cut.yaml") // The others fit on two cores.
-	}
 	for _, path := range paths {
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".yaml"), func(t *testing.T) {
 			t.Parallel()
@@ -80,6 +77,14 @@ func TestFaults(t *testing.T) {
 			passed(t, sim.Run(t.Context(), configure(t, path)))
 		})
 	}
+}
+
+// The scenarios of TestFaults fit on two cores, and this one does not.
+func TestFaultsOfAWholeZone(t *testing.T) {
+	if runtime.NumCPU() < coresEach {
+		t.Skip("this needs", coresEach, "cores")
+	}
+	passed(t, sim.Run(t.Context(), configure(t, "../../scenarios/zone-cut.yaml")))
 }
 
 // A race ends its process, and so the run. The detector slows the servers about

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/cluster"
@@ -35,32 +37,62 @@ type evidence struct {
 	faults []check.Fault
 }
 
-// lateness returns what concerns the people of one host.
-func (e evidence) lateness(clients int) check.Lateness {
+// lateness returns what concerns the people of one host, whose rooms are on the workers of some hosts.
+func (e evidence) lateness(clients int, workerHosts []int) check.Lateness {
 	late := check.Lateness{Clients: e.hosts[clients].Clients, Workers: map[string]check.WorkerLateness{}}
-	var stops []check.Span
-	cores := 0
-	for index, host := range e.hosts {
-		stops, cores = append(stops, slices.Concat(host.Cores...)...), cores+len(host.Cores)
-		path := e.stalls(clients, index)
-		for name, own := range host.Workers {
-			late.Workers[name] = check.WorkerLateness{Cores: e.unplanned(name, own...), Path: e.unplanned(name, path)[0]}
+	for _, index := range workerHosts {
+		silences, delays := e.path(clients, index)
+		for name, own := range e.hosts[index].Workers {
+			late.Workers[name] = check.WorkerLateness{Cores: e.unplanned(name, own...), Path: e.unplanned(name, silences)[0], Delays: delays}
 		}
 	}
-	late.Everywhere = covered(cores, stops)
 	return late
 }
 
-// stalls returns the silences between two hosts, either way, that did not follow a surge of packets on one of them.
-func (e evidence) stalls(a, b int) []check.Span {
-	silences := covered(1, slices.Concat(e.hosts[a].Silences[b], e.hosts[b].Silences[a]))
-	return slices.DeleteFunc(slices.Clone(silences), func(s check.Span) bool {
-		calm := lastCalm(silences, s.From-time.Second)
-		surged := func(host share.Controls) bool {
-			return rate(host.Traffic, check.Span{From: s.From - time.Second, To: s.From}) > surge*rate(host.Traffic, calm)
+// everywhere returns the times in which every core of every host stood still.
+func (e evidence) everywhere() []check.Span {
+	var stops []check.Span
+	cores := 0
+	for _, host := range e.hosts {
+		stops, cores = append(stops, slices.Concat(host.Cores...)...), cores+len(host.Cores)
+	}
+	return covered(cores, stops)
+}
+
+// path returns the silences between two hosts, either way, and the delays there and back. It leaves out those that followed a surge of packets on either.
+func (e evidence) path(a, b int) (silences []check.Span, delays check.Delays) {
+	silences = covered(1, slices.Concat(e.hosts[a].Silences[b], e.hosts[b].Silences[a]))
+	measured := sum(e.hosts[a].Delays[b], e.hosts[b].Delays[a])
+	queues := measured.Over(1)
+	troubles := covered(1, slices.Concat(silences, queues))
+	surged := func(at time.Duration, calm check.Span) bool {
+		before := check.Span{From: at - time.Second, To: at}
+		return slices.ContainsFunc([]int{a, b}, func(host int) bool {
+			return rate(e.hosts[host].Traffic, before) > surge*rate(e.hosts[host].Traffic, calm)
+		})
+	}
+	// A delay that never ends may be a clock's doing.
+	for _, queue := range queues {
+		calm := lastCalm(troubles, queue.From-time.Second)
+		for ; len(measured) > 0 && measured[0].At <= queue.To; measured = measured[1:] {
+			d := measured[0]
+			if surged(d.At, calm) {
+				d.By = 0
+			}
+			delays = append(delays, d)
 		}
-		return surged(e.hosts[a]) || surged(e.hosts[b])
-	})
+	}
+	innocent := slices.DeleteFunc(slices.Clone(silences), func(s check.Span) bool { return surged(s.From, lastCalm(silences, s.From-time.Second)) })
+	return covered(1, slices.Concat(innocent, delays.Unusable())), delays
+}
+
+// sum adds the delays of two directions.
+func sum(there, back check.Delays) (both check.Delays) {
+	for _, d := range slices.Concat(there, back) {
+		both = append(both, check.Delay{At: d.At, By: there.At(d.At) + back.At(d.At)})
+	}
+	slices.SortFunc(both, func(a, b check.Delay) int { return cmp.Compare(a.At, b.At) })
+	return slices.CompactFunc(both, func(a, b check.Delay) bool { return a.By == b.By })
 }
 
 // lastCalm returns the last second before a moment that came a second or more after any silence, and had none itself.
@@ -76,12 +108,11 @@ func lastCalm(silences []check.Span, before time.Duration) check.Span {
 // rate is the packets a second between the samples around a span, or 0 if there are none.
 func rate(traffic []share.Traffic, s check.Span) float64 {
 	lastBy := func(at time.Duration) (last share.Traffic, found bool) {
-		for _, sample := range traffic {
-			if sample.At <= at {
-				last, found = sample, true
-			}
+		next := sort.Search(len(traffic), func(i int) bool { return traffic[i].At > at })
+		if next == 0 {
+			return last, false
 		}
-		return last, found
+		return traffic[next-1], true
 	}
 	first, found := lastBy(s.From)
 	last, _ := lastBy(s.To)

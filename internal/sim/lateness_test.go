@@ -27,16 +27,42 @@ func TestWhichSilencesOfAPathAreTheNetworks(t *testing.T) {
 		"the load had risen long ago":  {2 * time.Second, []check.Span{silence(9)}, []check.Span{silence(9)}, nil},
 		"the scenario loses that host": {check.Never, []check.Span{silence(5), silence(9)}, []check.Span{silence(9)}, []check.Fault{loss}},
 	} {
-		worker := share.Controls{Workers: map[string]check.Cores{"w1": nil}, Silences: map[int][]check.Span{0: c.silent}}
-		for at, packets := time.Duration(0), uint64(0); at < 15*time.Second; at += 250 * time.Millisecond {
-			worker.Traffic = append(worker.Traffic, share.Traffic{At: at, Packets: packets})
-			packets += 1000
-			if at >= c.doubledFrom {
-				packets += 1000
-			}
-		}
-		if got := (evidence{[]share.Controls{{}, worker}, c.faults}).lateness(0).Workers["w1"].Path; !slices.Equal(got, c.wants) {
+		worker := share.Controls{Workers: map[string]check.Cores{"w1": nil}, Silences: map[int][]check.Span{0: c.silent}, Traffic: traffic(c.doubledFrom)}
+		if got := (evidence{[]share.Controls{{}, worker}, c.faults}).lateness(0, []int{1}).Workers["w1"].Path; !slices.Equal(got, c.wants) {
 			t.Errorf("%s: %v are excused, want %v", name, got, c.wants)
 		}
 	}
+}
+
+func TestWhichDelaysOfAPathAreTheNetworks(t *testing.T) {
+	const s, ms = time.Second, time.Millisecond
+	up, down := check.Delays{{At: 5 * s, By: 100 * ms}, {At: 9 * s}}, check.Delays{{At: 7 * s, By: 300 * ms}, {At: 8 * s}, {At: 12 * s, By: s}}
+	for name, c := range map[string]struct {
+		doubledFrom time.Duration
+		// These are at 6 s, 7.5 s and 13 s.
+		want     [3]time.Duration
+		unusable []check.Span
+	}{
+		"steady traffic":             {check.Never, [3]time.Duration{100 * ms, 400 * ms}, []check.Span{{From: 7 * s, To: 8 * s}}},
+		"a surge comes first":        {4 * s, [3]time.Duration{}, nil},
+		"a queue sets off the surge": {5 * s, [3]time.Duration{100 * ms}, nil},
+	} {
+		worker := share.Controls{Workers: map[string]check.Cores{"w1": nil}, Delays: map[int]check.Delays{0: up}, Traffic: traffic(c.doubledFrom)}
+		late := (evidence{hosts: []share.Controls{{Delays: map[int]check.Delays{1: down}}, worker}}).lateness(0, []int{1}).Workers["w1"]
+		got := [3]time.Duration{late.Delays.At(6 * s), late.Delays.At(7500 * ms), late.Delays.At(13 * s)}
+		if got != c.want || !slices.Equal(late.Path, c.unusable) {
+			t.Errorf("%s: the delays are %v, and %v count as silences", name, got, late.Path)
+		}
+	}
+}
+
+func traffic(doubledFrom time.Duration) (samples []share.Traffic) {
+	for at, packets := time.Duration(0), uint64(0); at < 15*time.Second; at += 250 * time.Millisecond {
+		samples = append(samples, share.Traffic{At: at, Packets: packets})
+		packets += 1000
+		if at >= doubledFrom {
+			packets += 1000
+		}
+	}
+	return samples
 }

@@ -141,6 +141,9 @@ func (r *Report) writeFigures(w io.Writer) {
 		}
 	}
 	say(w, "  links\t%d from gateways to workers", r.Links)
+	if r.Plants.Planted > 0 {
+		say(w, "  planted\t%d gaps, of which %d were found", r.Plants.Planted, r.Plants.Found)
+	}
 	r.writeHosts(w)
 	if r.DiscountedRatio > 0 {
 		say(w, "  controls\tthe machines took %.2f%% of the people's time", 100*r.DiscountedRatio)
@@ -189,6 +192,7 @@ func writeFault(w io.Writer, f check.FaultReport, when string) {
 	writeDistribution(w, "until the claim", f.Phases.Claim)
 	writeDistribution(w, "until told", f.Phases.Notice)
 	writeDistribution(w, "until ICE is done", f.Phases.Answer)
+	writeDistribution(w, "until a packet", f.Phases.Packet)
 	writeDistribution(w, "until a frame", f.Phases.Frame)
 }
 

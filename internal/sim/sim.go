@@ -70,7 +70,8 @@ func (cfg Config) checkFault(fault scenario.Fault) error {
 		}
 	}
 	named := func(host Host) bool { return host.Zone != "" }
-	if fault.Target.Which == scenario.Zone && cfg.Scenario.Cluster.Zones == 0 && !slices.ContainsFunc(cfg.Hosts, named) {
+	inZone := fault.Target.Which == scenario.Zone || fault.Target.Which == scenario.LeadersZone
+	if inZone && cfg.Scenario.Cluster.Zones == 0 && !slices.ContainsFunc(cfg.Hosts, named) {
 		return errors.New(`give the cluster "zones", or the hosts an @ZONE`)
 	}
 	return cfg.checkFaultOnHosts(fault)

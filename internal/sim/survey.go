@@ -90,6 +90,10 @@ func (d *injector) candidates(role cluster.Role, do scenario.Action, s survey) (
 		}
 	}
 	lastZone := slices.MaxFunc(d.cluster.Processes(cluster.Worker), func(a, b *cluster.Process) int { return cmp.Compare(a.Zone, b.Zone) }).Zone
+	var leader *cluster.Process
+	if len(s.shards) > 0 && s.shards[0] != nil {
+		leader = d.cluster.Process(s.shards[0].GetLeader())
+	}
 	for _, p := range d.cluster.Processes(role) {
 		if d.down[p.Name] > 0 || d.reserved[p.Name] || d.draining[p.Name] && do.Planned() {
 			continue
@@ -97,8 +101,9 @@ func (d *injector) candidates(role cluster.Role, do scenario.Action, s survey) (
 		live = append(live, candidate{
 			name: p.Name, host: p.Host, shard: p.Shard,
 			inLastZone: p.Zone == lastZone, inFirstCell: p.Cell == 1 || role == cluster.Store && p.Shard == 0,
-			leads:        p.Shard < len(s.shards) && s.shards[p.Shard].GetLeader() == p.Name,
-			participants: people[p.Name], largestRoom: largest[p.Name], inherited: inherited[p.Name],
+			inLeadersZone: leader != nil && p.Zone == leader.Zone,
+			leads:         p.Shard < len(s.shards) && s.shards[p.Shard].GetLeader() == p.Name,
+			participants:  people[p.Name], largestRoom: largest[p.Name], inherited: inherited[p.Name],
 		})
 	}
 	return live

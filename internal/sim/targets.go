@@ -13,8 +13,8 @@ type candidate struct {
 	name  string
 	host  int
 	shard int
-	// inLastZone and inFirstCell mark the targets Zone and Cell.
-	inLastZone, inFirstCell bool
+	// These mark the targets Zone, Cell and LeadersZone.
+	inLastZone, inFirstCell, inLeadersZone bool
 	// leads is set for a store node that leads its shard.
 	leads bool
 	// participants and largestRoom count people: a store node's are its shard's.
@@ -44,7 +44,7 @@ func choose(target scenario.Target, live []candidate, size int, random *rand.Ran
 	if target.IsStore() && (quorate || which == scenario.Leader) {
 		keep(func(c candidate) bool { return c.shard == 0 })
 	}
-	if needsLeader(target) {
+	if needsLeader(target) && which != scenario.LeadersZone {
 		settled = slices.ContainsFunc(live, leads)
 		if !quorate {
 			keep(leads)
@@ -73,6 +73,9 @@ func choose(target scenario.Target, live []candidate, size int, random *rand.Ran
 	case scenario.Zone:
 		keep(func(c candidate) bool { return c.inLastZone })
 		count = len(live)
+	case scenario.LeadersZone:
+		keep(func(c candidate) bool { return c.inLeadersZone })
+		count, settled = len(live), len(live) > 0
 	case scenario.Cell:
 		keep(func(c candidate) bool { return c.inFirstCell })
 		count = len(live)
@@ -98,7 +101,8 @@ func choose(target scenario.Target, live []candidate, size int, random *rand.Ran
 
 func needsLeader(target scenario.Target) bool {
 	blind := []scenario.Which{scenario.Any, scenario.All, scenario.Some, scenario.Host, scenario.Zone, scenario.Cell}
-	return target.Role == scenario.Placer || target.Role == scenario.Store && !slices.Contains(blind, target.Which)
+	ranksNodes := target.Role == scenario.Store && !slices.Contains(blind, target.Which)
+	return target.Role == scenario.Placer || ranksNodes || target.Which == scenario.LeadersZone
 }
 
 func rank(first bool) int {

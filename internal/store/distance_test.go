@@ -41,7 +41,7 @@ func (s *virtualShard) replaceLeaderWithin(limit time.Duration) {
 	began := time.Now()
 	crash(leader)
 	s.await("another leader", func() bool {
-		return slices.ContainsFunc(followers, func(n *localNode) bool { return n.replica.Load().member.Leading() })
+		return slices.ContainsFunc(followers, (*localNode).leads)
 	})
 	if took := time.Since(began); took > limit {
 		s.Errorf("the election took %v", took)
@@ -72,26 +72,33 @@ func TestDistantNodesBecomeReadyAndReplaceALeader(t *testing.T) {
 	}
 }
 
-// The gateway is in a follower's region, and the workers are far from every node.
+// The workers are far from every node.
 func TestARoundTripThatLeapsMakesChangesSlowAndIsNoOutage(t *testing.T) {
 	t.Parallel()
-	inVirtualTime(t, 3, func(t *testing.T, s *virtualShard) {
-		s.gateway = shards.Dial(memnet.Near(s.Context(), s.followers()[0].cfg.Listen), s.config(credentials.Gateway, &clusterpb.Hello{Gateway: "g2"}))
-		workers, term := s.populate(2, 4), s.inspect().GetTerm()
-		stop, refusedFor := keepChanging(t.Context(), workers...), s.watchAvailability()
-		for range 5 {
-			s.setRoundTrip(400 * time.Millisecond)
-			time.Sleep(4*time.Second + 37*time.Millisecond)
-			s.setRoundTrip(0)
-			time.Sleep(3 * time.Second)
-		}
-		stop()
-		longest := slices.Max(takeWaits(workers...))
-		if refused, now := refusedFor(), s.inspect().GetTerm(); refused > 0 || now != term || longest > 2*time.Second {
-			t.Errorf("changes were refused for %v and waited up to %v, and term %d follows %d", refused, longest, now, term)
-		}
-		s.checkAcknowledged(workers...)
+	t.Run("the gateway is in a follower's region", func(t *testing.T) {
+		inVirtualTime(t, 3, func(t *testing.T, s *virtualShard) {
+			s.gateway = shards.Dial(memnet.Near(s.Context(), s.followers()[0].cfg.Listen), s.config(credentials.Gateway, &clusterpb.Hello{Gateway: "g2"}))
+			checkLeaps(t, s)
+		})
 	})
+	t.Run("it is far from every node too", func(t *testing.T) { inVirtualTime(t, 3, checkLeaps) })
+}
+
+func checkLeaps(t *testing.T, s *virtualShard) {
+	workers, term := s.populate(2, 4), s.inspect().GetTerm()
+	stop, refusedFor := keepChanging(t.Context(), workers...), s.watchAvailability()
+	for range 5 {
+		s.setRoundTrip(400 * time.Millisecond)
+		time.Sleep(4*time.Second + 37*time.Millisecond)
+		s.setRoundTrip(0)
+		time.Sleep(3 * time.Second)
+	}
+	stop()
+	longest := slices.Max(takeWaits(workers...))
+	if refused, now := refusedFor(), s.inspect().GetTerm(); refused > 0 || now != term || longest > 2*time.Second {
+		t.Errorf("changes were refused for %v and waited up to %v, and term %d follows %d", refused, longest, now, term)
+	}
+	s.checkAcknowledged(workers...)
 }
 
 // Both followers miss a leader's link at the same moment, and each asks before the other's request has come.

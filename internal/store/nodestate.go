@@ -94,7 +94,7 @@ func (s *nodeState) others() (others []*clusterpb.NodeAddress) {
 
 // publish keeps the state up to date until ctx ends. It announces it every
 // keepaliveEvery, and at once when the quorum, the store or the list of nodes changes.
-func (s *nodeState) publish(ctx context.Context, announce func(state *clusterpb.NodeState, changed bool)) {
+func (s *nodeState) publish(ctx context.Context, to *peers) {
 	ticker := time.NewTicker(health.RestEvery)
 	defer ticker.Stop()
 	var quorum quorumWatch
@@ -115,8 +115,9 @@ func (s *nodeState) publish(ctx context.Context, announce func(state *clusterpb.
 			!slices.EqualFunc(state.GetOthers(), was.GetOthers(), sameAddress)
 		if changed || now.Sub(announced) > keepaliveEvery-health.RestEvery/2 {
 			announced = now
-			announce(state, changed)
+			to.keepAlive(state, changed)
 		}
+		to.standInForHeartbeat(state) //mutant:state-for-heartbeat
 	}
 }
 

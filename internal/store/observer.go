@@ -64,6 +64,13 @@ func (w *observer) expect(owners iter.Seq[uint64]) {
 	w.w.Expect(time.Now(), owners)
 }
 
+func (w *observer) askAll() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.w.AskAll(time.Now())
+	signal(w.silenceReported)
+}
+
 func (w *observer) view() []health.Observation {
 	w.mu.Lock()
 	defer w.mu.Unlock()

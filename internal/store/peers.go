@@ -56,6 +56,8 @@ type peers struct {
 	all map[*peer]struct{}
 	// beat is the leader's newest heartbeat, or nil if this node does not lead.
 	beat *clusterpb.LeaderHeartbeat
+	// spoke is when that was made, or the node's state was last sent in its place.
+	spoke time.Time
 	// refused have been told why, and are closed with the next keepalive. Closing
 	// at once would drop the reason.
 	refused []*peer
@@ -119,12 +121,29 @@ func (ps *peers) keepAlive(state *clusterpb.NodeState, changed bool) {
 	}
 }
 
+// standInForHeartbeat sends a leader's state in place of heartbeats that slow commits hold up.
+// A distant peer that only asked once they were overdue would get the answer after its last word had lapsed.
+func (ps *peers) standInForHeartbeat(state *clusterpb.NodeState) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if ps.beat == nil || time.Since(ps.spoke) < sendAfter {
+		return
+	}
+	ps.spoke = time.Now()
+	m := &clusterpb.FromStore{Node: state}
+	for p := range ps.all {
+		if !p.isSibling() {
+			p.conn.Send(m)
+		}
+	}
+}
+
 // heartbeat sends the leader's heartbeat, which also tells a peer that it is accepted. A link
 // gets it at once, after the list of shards, if the term, the cluster version or that list is news to it.
 func (ps *peers) heartbeat(beat *clusterpb.LeaderHeartbeat) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	ps.beat = beat
+	ps.beat, ps.spoke = beat, time.Now()
 	if beat == nil {
 		return
 	}

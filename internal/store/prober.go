@@ -27,6 +27,9 @@ func (n *node) probe(ctx context.Context, prober *liveness.Prober) {
 		now := time.Now()
 		probes := n.observer.probe(now, prober)
 		rest.Reset(probes.Rest)
+		if m := n.links.nodeState.member.Load(); m != nil && probes.Overdue > 0 {
+			m.Raft().Hurry(probes.Overdue)
+		}
 		messages := map[uint64]*clusterpb.FromStore{}
 		if now.After(nextWatches) && n.links.nodeState.leader() == n.cfg.Member.Name {
 			nextWatches, messages = now.Add(health.ProbeEvery/2), n.observer.watches(now)

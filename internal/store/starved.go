@@ -51,6 +51,7 @@ func (r *replica) avoidStarving(ctx context.Context) {
 		share, due = meter.Woke(due, time.Now())
 		told, leave := h.judge(time.Now(), share, r.leading())
 		r.member.SetStarvation(told)
+		r.member.Raft().SetStarved(told >= member.Starved)
 		if leave {
 			if r.member.HandOverToFitter(ctx) {
 				slog.Warn("this node's machine is short of CPU, so it has handed over", "share", share)

@@ -1,6 +1,9 @@
 package store
 
 import (
+	"cmp"
+	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -32,6 +35,44 @@ func TestAStarvedLeaderHandsOver(t *testing.T) {
 		s.awaitProgress(workers...)
 		stop()
 		s.checkAcknowledged(workers...)
+	})
+}
+
+// Each commit takes longer than Raft waits for an heir to catch up.
+func TestASlowLeaderHandsOverAtTheFirstTry(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, 3, func(t *testing.T, s *virtualShard) {
+		workers, leader := s.populate(2, 4), s.leader()
+		stop := keepChanging(t.Context(), workers...)
+		s.setRoundTrip(400 * time.Millisecond)
+		time.Sleep(3 * time.Second)
+		heir := s.followers()[0].replica.Load()
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		if err := leader.replica.Load().member.Raft().Transfer(ctx, raftID(heir)); err != nil {
+			t.Errorf("the lead has not passed: %v", err)
+		}
+		s.awaitProgress(workers...)
+		stop()
+		s.checkAcknowledged(workers...)
+	})
+}
+
+func TestAStarvedNodeDoesNotSucceedACrashedLeader(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, 3, func(t *testing.T, s *virtualShard) {
+		leader, followers := s.leader(), s.followers()
+		// It is the one that would stand first.
+		slices.SortFunc(followers, func(a, b *localNode) int { return cmp.Compare(raftID(a.replica.Load()), raftID(b.replica.Load())) })
+		followers[0].starved.Store(true)
+		time.Sleep(5 * time.Second)
+		crash(leader)
+		for !slices.ContainsFunc(followers, (*localNode).leads) {
+			time.Sleep(time.Millisecond)
+		}
+		if followers[0].leads() {
+			t.Error("the starved node leads")
+		}
 	})
 }
 

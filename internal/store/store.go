@@ -121,7 +121,7 @@ func Run(ctx context.Context, cfg Config) error {
 		_ = probing.Close()
 	})
 	serving.Go(func() { link.Serve(linked, listener, cfg.Member.Credentials.ServerTLS(), n.links.serve) })
-	serving.Go(func() { n.links.nodeState.publish(linked, n.links.peers.keepAlive) })
+	serving.Go(func() { n.links.nodeState.publish(linked, &n.links.peers) })
 	n.siblings.tunnels, n.siblings.port = n.links.tunnels, uint32(listener.Addr().(*net.TCPAddr).Port)
 	serving.Go(func() { n.siblings.connect(linked) })
 

@@ -32,7 +32,20 @@ func LimitSegments(listener *net.TCPListener) error {
 }
 
 func limitSegments(socket syscall.RawConn) error {
+	return set(socket, func(fd int) error { return setMaxSegment(fd, maxSegment) })
+}
+
+func set(socket syscall.RawConn, option func(fd int) error) error {
 	var failure error
-	err := socket.Control(func(fd uintptr) { failure = setMaxSegment(int(fd), maxSegment) })
+	err := socket.Control(func(fd uintptr) { failure = option(int(fd)) })
 	return errors.Join(err, failure)
+}
+
+// AnswerInPlaceOfAcks has a listener's connections hold their first acknowledgements back for an answer, as Linux does with later ones.
+func AnswerInPlaceOfAcks(listener *net.TCPListener) error {
+	socket, err := listener.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return set(socket, delayAcks)
 }

@@ -65,3 +65,23 @@ func narrowWindow(t *testing.T, conn *net.TCPConn) {
 		must(t, syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_WINDOW_CLAMP, 52224))
 	}))
 }
+
+func TestAnAnswerCarriesTheFirstAcknowledgement(t *testing.T) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	must(t, err)
+	defer func() { _ = listener.Close() }()
+	must(t, tcp.AnswerInPlaceOfAcks(listener))
+	client, err := net.Dial("tcp", listener.Addr().String())
+	must(t, err)
+	defer func() { _ = client.Close() }()
+	server, err := listener.AcceptTCP()
+	must(t, err)
+	defer func() { _ = server.Close() }()
+	socket, err := server.SyscallConn()
+	must(t, err)
+	must(t, socket.Control(func(fd uintptr) {
+		if quick, err := syscall.GetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_QUICKACK); quick != 0 || err != nil {
+			t.Errorf("a new connection acknowledges at once: %d, %v", quick, err)
+		}
+	}))
+}

@@ -113,7 +113,7 @@ func (binary goTests) command(tests []string, parallel int, _ string) []string {
 }
 
 func (goTests) results(ctx context.Context, output []byte, _ string) (results []result, err error) {
-	converter := exec.CommandContext(ctx, "go", "tool", "test2json")
+	converter := exec.CommandContext(ctx, "go", "tool", "test2json", "-t") // Without -t, it leaves the durations out.
 	converter.Stdin = bytes.NewReader(output)
 	converted, err := outputOf(converter)
 	if err != nil {

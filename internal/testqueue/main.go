@@ -12,6 +12,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"regexp"
@@ -24,6 +25,7 @@ var (
 	except  = flag.String("skip", "^$", "leave out the tests whose \"folder name\" matches this one")
 	untimed = flag.String("untimed", "", "packages whose tests need no queue, unless they have a build tag")
 	count   = flag.Int("count", 1, "run each test this many times, to measure how often it fails")
+	noisy   = flag.Bool("noise", false, "take a fifth of every core in real-time bursts, which no test may blame on lantern")
 	record  = flag.String("times", "", "write how long the tests took to this file, in the format of times.txt")
 )
 
@@ -62,9 +64,18 @@ func run(ctx context.Context, folders []string) error {
 	if len(jobs) == 0 {
 		return errors.New("no test matches")
 	}
+	// Jobs that each linked it into Go's cache could find it still open for writing by another, and not run it.
+	if _, err := outputOf(exec.CommandContext(ctx, "go", "tool", "-n", "lantern")); err != nil {
+		return err
+	}
 	host, err := inspectMachine(ctx)
 	if err != nil {
 		return err
+	}
+	if *noisy {
+		if err := makeNoise(host.cores); err != nil {
+			return err
+		}
 	}
 	syscall.Sync() // The store's own syncs would otherwise wait behind what the builds wrote.
 	tally := newReport(os.Stdout, len(jobs)**count)

@@ -59,11 +59,24 @@ func (root vitest) results(_ context.Context, _ []byte, resultFile string) (resu
 		for _, test := range file.AssertionResults {
 			results = append(results, result{
 				test: strings.TrimPrefix(file.Name, string(root)+"/"), detail: test.FullName,
-				outcome: vitestOutcomes[test.Status], output: strings.Join(test.FailureMessages, "\n"),
+				outcome: vitestOutcomes[test.Status], output: strings.Join(test.FailureMessages, "\n"), late: onlyLate(test.FailureMessages),
 			})
 		}
 	}
 	return results, nil
+}
+
+// onlyLate returns the limits that a test has missed, if expectIfQuiet made all of its complaints.
+func onlyLate(complaints []string) (late []string) {
+	for _, complaint := range complaints {
+		rest, isLate := strings.CutPrefix(complaint, "AssertionError: on a quiet machine: ")
+		if !isLate {
+			return nil
+		}
+		limit, _, _ := strings.Cut(rest, "\n")
+		late = append(late, limit)
+	}
+	return late
 }
 
 // Any other status is a failure.

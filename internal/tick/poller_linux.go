@@ -70,6 +70,16 @@ func (p *Poller) Backlog() (waiting int, delay time.Duration) {
 	return p.queue.backlog(Prompt, time.Now())
 }
 
+// Task returns a function that has serve called in a turn like a connection's. Any goroutine may call it.
+func (p *Poller) Task(serve func()) (wake func()) {
+	j := &job{server: task(serve)}
+	return func() { p.queue.add(j, Prompt) }
+}
+
+type task func()
+
+func (t task) serve() { t() }
+
 // delay returns how long the first of a line has waited.
 func (p *Poller) delay(line Priority, now time.Time) time.Duration {
 	_, delay := p.queue.backlog(line, now)

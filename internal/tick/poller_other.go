@@ -17,6 +17,9 @@ func Start(context.Context) (*Poller, error) { return new(Poller), nil }
 // Backlog reports nothing, as the runtime's queue cannot be seen.
 func (*Poller) Backlog() (waiting int, delay time.Duration) { return 0, 0 }
 
+// Task is UnpolledTask.
+func (*Poller) Task(serve func()) (wake func()) { return UnpolledTask(serve) }
+
 func (*Poller) accept(from net.Listener) (net.Conn, error) { return acceptUnpolled(from) }
 
 func (*Poller) adopt(conn *net.TCPConn, _ bool) (net.Conn, error) { return newUnpolled(conn), nil }

@@ -145,3 +145,6 @@ func (u *unpolled) Close() error {
 	u.closing.Do(func() { close(u.closed) })
 	return u.Conn.Close()
 }
+
+// UnpolledTask is [Poller.Task] with a goroutine for each turn. Its turns may overlap.
+func UnpolledTask(serve func()) (wake func()) { return func() { go serve() } }

@@ -73,4 +73,6 @@ const (
 	Parity = 6
 	// IssuerLead tells an app's clock that is ahead from a shard's that is behind.
 	IssuerLead = 6
+	// RenewedKeys lets a LiveKit client replace dropped keys within its call.
+	RenewedKeys = 6
 )

@@ -17,14 +17,14 @@ import (
 )
 
 const (
-	// HeartbeatInterval is how often a worker makes a heartbeat, and calls Expire and AdmitJoins.
+	// HeartbeatInterval is how often a worker makes a heartbeat, and calls Expire, ReadMeters and AdmitJoins.
 	HeartbeatInterval = health.HeartbeatEvery
-	// calmInterval takes its place in a worker that others watch, that has under fewPeople, and that nothing has stirred for calmAfter.
+	// calmInterval takes its place in a worker that others watch, that has under fewPeople and no media, and that nothing has stirred for calmAfter.
 	calmInterval, calmAfter, fewPeople = health.WatchedHeartbeatEvery / 2, 2 * time.Second, 20
 	// A stopping worker waits this long with no rooms, for any that the store
 	// gave it before it heard.
 	stopLinger = 200 * time.Millisecond
-	// It waits only this long for the logs of ended meetings to be moved, since no call depends on them.
+	// It waits only this long for the logs of ended meetings to be moved, and to be replaced as a standby, since no call depends on that.
 	endedLinger = 2 * time.Second
 	// Nor does any depend on rooms that nobody has used for this long, and there may
 	// be no store or worker left to move them. They are claimed later, as after a crash.
@@ -72,6 +72,7 @@ func (h *heart) run(stores *shards.Set) {
 		h.measure(beat)
 		w.Memory.Note(float64(memory.Live()) / memoryLimit)
 		w.Expire()
+		streaming := w.ReadMeters()
 		observeLoad(beat)
 		if w.Plane.Progressing() {
 			h.progress.Mark()
@@ -90,7 +91,7 @@ func (h *heart) run(stores *shards.Set) {
 		default:
 		}
 		every = HeartbeatInterval
-		if w.Now()-stirred > calmAfter && h.calm(beat) {
+		if w.Now()-stirred > calmAfter && !streaming && h.calm(beat) {
 			every, h.hadRooms = calmInterval, w.Now()+calmInterval // The store hears of a stop only then.
 		}
 	}
@@ -167,7 +168,7 @@ func (w *Worker) NextHeartbeat() (beat *clusterpb.Heartbeat, drained bool) {
 	if at := time.Duration(h.killedAt.Load()); at != 0 {
 		beat.StopWithinMs = uint32(max((at - now).Milliseconds(), 1))
 	}
-	if !beat.Stopping || beat.Rooms > 0 {
+	if !beat.Stopping || beat.Rooms > 0 || w.standsByForAny() {
 		h.hadRooms = now
 	}
 	w.Census.Report(beat)

@@ -19,8 +19,6 @@ const (
 	MaxQueuedJoins = 4096
 	// longestHold is how long the store's limit may keep a join without an answer.
 	longestHold = 4 * time.Second
-	// turnLimit ends the turn of a handshake whose client has made it wait.
-	turnLimit = 20 * time.Millisecond
 )
 
 // joinQueue keeps a rush of joins from starving the loops and the heartbeats. Go
@@ -167,12 +165,7 @@ func (d *joinQueue) turn() (end func()) {
 	d.queued.Add(1)
 	d.turns <- struct{}{}
 	d.queued.Add(-1)
-	leave := sync.OnceFunc(func() { <-d.turns })
-	limit := time.AfterFunc(turnLimit, leave)
-	return func() {
-		limit.Stop()
-		leave()
-	}
+	return func() { <-d.turns }
 }
 
 // JoinsWaiting returns how many joins wait for their turn.

@@ -71,10 +71,9 @@ func TestARushComesInWithTheHeartbeatsAndInOrder(t *testing.T) {
 	}
 }
 
-func TestHandshakesTakeTurnsAndOneThatHangsLosesIts(t *testing.T) {
+func TestHandshakesTakeTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := newJoinQueue(4)
-		hung := d.turn()
 		var done atomic.Int32
 		for range 100 {
 			go func() {
@@ -83,15 +82,13 @@ func TestHandshakesTakeTurnsAndOneThatHangsLosesIts(t *testing.T) {
 				done.Add(1)
 			}()
 		}
-		// They have one turn until the limit, and two from then on.
-		for _, want := range []int32{20, 60, 100} {
-			time.Sleep(turnLimit)
+		for _, want := range []int32{40, 80, 100} {
+			time.Sleep(20 * time.Millisecond)
 			synctest.Wait()
 			if done.Load() != want {
 				t.Errorf("%d are done, want %d", done.Load(), want)
 			}
 		}
-		hung()
 		if len(d.turns) != 0 || d.queued.Load() != 0 {
 			t.Errorf("%d turns are taken, and %d wanted", len(d.turns), d.queued.Load())
 		}

@@ -1,6 +1,9 @@
 package worker
 
-import "github.com/lanternwork/lantern/proto/clusterpb"
+import (
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
 
 // standby is a shard's word on which worker stands by for a room.
 type standby struct {
@@ -31,6 +34,9 @@ func (w *Worker) takeStandby(shard int, s *clusterpb.Standby) {
 	if p, found := w.preparations[s.Room]; found {
 		w.preparations[s.Room] = preparation{p.Preparation, w.Now()} // An Assign that builds on it may be yet to come.
 	}
+	if heir := w.heirOfReadings(s); heir != nil {
+		w.Readings.PassOn(s.Room, heir) //mutant:pass-readings-on
+	}
 	if s.Standby != nil && (s.Standby.Id == w.ID || s.Owner.GetId() == w.ID) {
 		w.standbys[s.Room] = standby{s, shard}
 	} else {
@@ -38,6 +44,18 @@ func (w *Worker) takeStandby(shard int, s *clusterpb.Standby) {
 	}
 	w.Plane.StandBy(s.Room, w.standsBy(s.Room), s.Epoch, s.Owner.GetMediaAddresses())
 	w.tellStandby(s)
+}
+
+// heirOfReadings returns the worker that takes a room over in this one's place, or stands by in its place, or nil.
+func (w *Worker) heirOfReadings(news *clusterpb.Standby) *logpb.Worker {
+	heir := news.Standby
+	if news.Epoch != w.standbys[news.Room].GetEpoch() {
+		heir = news.Owner
+	}
+	if !w.standsBy(news.Room) || heir.GetId() == w.ID {
+		return nil
+	}
+	return heir
 }
 
 // tellStandby passes the news on to the room's owner, if that is here. The news may be nil.
@@ -48,6 +66,17 @@ func (w *Worker) tellStandby(s *clusterpb.Standby) {
 }
 
 func (w *Worker) standsBy(room string) bool { return w.standbys[room].GetStandby().GetId() == w.ID }
+
+func (w *Worker) standsByForAny() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for room := range w.standbys {
+		if w.standsBy(room) {
+			return true
+		}
+	}
+	return false
+}
 
 // expectTakeover sizes the heap's reserve for the worker whose failure would bring the most video here.
 func (w *Worker) expectTakeover() {

@@ -16,7 +16,7 @@ import (
 func (w *Worker) newAgent(broadcast func(*clusterpb.ToStore)) *liveness.Agent {
 	actor.ReserveProcs(1) // With a P of its own, the agent waits behind no burst of goroutines.
 	return &liveness.Agent{
-		Worker: w.ID, Keys: w.Keys, Rest: actor.Rest, Healthy: w.Plane.Progressing, TakeDelay: w.Plane.TakeDelay,
+		Worker: w.ID, Keys: w.Keys, Rest: actor.Rest, Healthy: w.Plane.Progressing, TakeDelay: w.Plane.TakeDelay, Readings: w.Readings.Receive,
 		Report: func(silence *clusterpb.Silence) {
 			broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Silence{Silence: silence}})
 		},

@@ -1,6 +1,6 @@
 # 1071. WHIP and WHEP sessions that a server's failure ends
 
-**Found by** a model that compared the known issues with the brief. **Two cases are fixed.**
+**Found by** a model that compared the known issues with the brief. **Three cases are fixed.**
 
 ## A stream was lost with its worker and every relay
 
@@ -21,9 +21,32 @@ A successor waits 10 s for the handshake, where it put the client out after 3. O
 
 **Tests.** `TestAnEncoderOutlastsAMoveBeforeItsHandshake` has lost its mark, and also compares the certificates. `TestASessionOutlastsACrashBeforeItsHandshake` plays it on real processes.
 
+## A drain came in the midst of the handshake
+
+**Cause.** DTLS state lived only in the one process, inside a library that cannot export an unfinished handshake.
+
+| Option | Verdict |
+| --- | --- |
+| The store asks the owner before a drain's claim, and that waits for its handshakes | Every drain gets a further round trip, and a handshake that loses a packet still outlasts the wait |
+| The old owner finishes it, and sends the keys on | Relays turn to the successor at once, so the client's flights would have to be passed back |
+| **The handoff state takes it along** | Chosen. [Our own handshake](../join-cost.md) is a pure function of a seed and the datagrams received, so those two are the whole state |
+
+**Fix.** The successor repeats the handshake from the seed, and sends only its last step. Three details matter.
+
+- It numbers its records above the old owner's, or the client would drop its last flight as a replay.
+- A seed goes only if the old owner has not used the keys. Otherwise only the last flight goes.
+- The log may have keys that the old owner never heard had committed. The successor then repeats the handshake only for its last flight, since to log the keys again would use their indexes twice.
+
+**What the test found.** ffmpeg 8.0 sends about one packet a second for ever once it has had any DTLS datagram after its handshake. We repeated a flight after 200 ms, as we did before,
+so by that rule any ffmpeg with a longer round trip was hit too. An encoder's last flight now waits a second for its answer.
+
+**Tests.** `TestSessionsOutlastADrainInTheMidstOfTheirHandshakes` stops Chromium and ffmpeg before each flight. With no handshake in the handoff state, all six were lost.
+`TestAHandshakeOutlastsAnyLossAndAMoveAtAnyStep` plays every pair of a loss and a move against pion.
+
 ## Still open
 
-**A handoff in the midst of the handshake,** which lasts two round trips. DTLS state lives only in the one process. A drain could wait for it only before its claim, which the store makes without asking the owner.
+**A crash in the midst of the handshake,** which lasts two round trips. The client does not repeat its hello once that is answered, so the hello would have to be logged before the answer.
+That would be a further commit in each such join, to save a session that has yet to carry any media.
 
 **A restart of most store nodes.** The log may then have lost a claim, whose owner used the next block of a player's indexes. The only safe indexes are under a new SSRC, and a player can be told of none. P4 wins.
 `TestAPlayerKeepsItsSessionThroughANewLineageOfTheStore` is still expected to fail.

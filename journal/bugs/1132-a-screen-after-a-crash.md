@@ -18,6 +18,27 @@ None was kept. We did not build a first keyframe of half the size. It would come
 **The floor.** In the marked test the page takes 2.2 s. The rest of the cut frame has the uplink for 0.85 s, the next frame for 0.1 s and the keyframe for 1.05 s, and the two paths add 0.08 s.
 So no worker that needs a keyframe can meet 2 s there. It would have to finish the cut frame, whose start the presenter has forgotten, and so needs a copy of that from the failed worker.
 
-**Next to try.** Let the SDK tell the successor by signalling that it has restarted its encoder.
+## In AV1
+
+At 45a7481d, where the SDK sends screens in AV1, nine kills took 3.2 to 6.9 s. We guessed that the machine had been busy, and that was wrong. At 7af90ac37, on four cores with nothing else to do, twelve kills took 2.6 to 8.1 s.
+We read both browsers' statistics every 200 ms, and in six of the kills Chromium's own log too.
+
+| Part | Seconds | In which kills | Cause |
+| --- | --- | --- | --- |
+| The takeover, the paths and decoding | About 0.3 | All | |
+| Encoding the keyframe | 0.3 | All | |
+| **Sending it** | 1.2 to 2.7 | All | A dense page is 300 to 370 KB in AV1 too. Chromium paces it at a little over twice the track's limit, which for AV1 is 530 kbit/s. That is mostly 145 KB/s. A page with no kill takes 1.9 to 2.9 s |
+| The rest of the cut frame goes first | Up to 1.8 | The first of each call | The SDK stops and starts the layer, so that Chromium drops its queue. This Chromium only reconfigures the encoder. At later kills it makes the whole stream anew, which does drop the queue, and is why the statistics began afresh |
+| The new stream waits for a picture | Up to 1.2 | One of those logged | A still tab is captured about once a second |
+| **The viewer throws the keyframe away** | 3 to 5 | Two of four in one logged call, and it seems two of six in another | See below |
+
+Chromium keeps the packets of an unfinished frame in a table of at most 2,048 places, by sequence number, until it decodes a later frame. If a packet of the new keyframe falls on a place that the cut frame holds, it logs "Clear PacketBuffer and request key frame", and the page must be sent once more.
+By arithmetic that meets a sixth of cut pages, since a keyframe has about 300 packets. The measurement meets it more often. A block and its guard are 7 times 2,048, so every owner begins at the same place, and there each is killed in its first pages. A camera's keyframe has a tenth of the packets, and is cheap to repeat.
+
+**Tried.** With VP8's limit of 1 Mbit/s, the pace was 250 KB/s. Three pages with no kill took 1.8 to 2.6 s, and three kills 2.5, 3.1 and 5.2 s. That misses 2 s too, and would put the saving in bytes at risk, so it was not kept.
+
+**What stands in the way.** Even with none of the last three parts, a kill takes as long as a page does, plus the takeover. So 2 s needs a faster pace than the track's limit gives, or a smaller first picture.
+
+**Next to try.** A successor could begin a screen's slot just past the place where the last owner stopped, which it can tell from the viewer's report. That skips up to 2,047 indexes of its block, and needs the index scheme's review. The SDK could make the stream anew on purpose, and tell the successor by signalling that it has.
 
 **Test.** `TestAPageThatACrashHasCutIsShownWithinTwoSeconds` is expected to fail. Its publisher finishes the cut frame, as one without the SDK does.

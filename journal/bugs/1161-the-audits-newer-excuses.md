@@ -16,5 +16,5 @@ All nine stay. The evidence is from doctored records and made-up timelines. No s
 | A route without keys may come from a later owner than the one that dropped them | The claim that dropped them needs the same reason as before | The record in which dropped keys return with lower SSRCs. The missed epoch itself was only read |
 | `startOfMeeting` lets the first webhook be for a later position than 1 | A log now begins before its meeting | Three new records, in which `room.started` is lost, comes twice or has the wrong position. One that is only signed again passes |
 
-**Not done.** The edits to tests in ef9e2dcd, f433b529 and 658def15 were not checked, since those commits were squashed into e52f985b and cannot be told apart there.
+**Not done.** The edits to tests in ef9e2dcd†, f433b529† and 658def15† were not checked, since those commits were squashed into e52f985b and cannot be told apart there.
 Nor were the manual's three new limits, the fleet's fixes, the new shedding, or the audit with encryption.

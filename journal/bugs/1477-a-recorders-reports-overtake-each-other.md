@@ -1,6 +1,6 @@
 # 1477. A recorder's reports can overtake each other
 
-**Found by** one run of `TestAStreamOutlastsItsServerAndKeepsItsKeySecret` on a crowded machine.
+**Found by** one run of `TestAStreamOutlastsItsServerAndItsRecorderAndKeepsItsKeySecret` on a crowded machine.
 
 **Showed as** the webhooks `interrupted`, `active` and `interrupted` for one loss of the stream's server. The worker logged all three in one millisecond, for the same part.
 

@@ -36,4 +36,4 @@ The worker could instead take its rate of that moment for its `--bandwidth`. But
 **Left.** A link that has never been full has no known size, so the first time still costs a gap. A new leader has forgotten the load.
 
 **Tests.** `TestAWorkerIsImpairedOnlyIfMostOfItsRoomsSuffer`, `TestLossOnTheWayToTheWorkerIsSeenInSendersAndInViewers` and `TestAWorkerWhoseLinkHasBeenFullIsNotFilledAsFarAgain`.
-`e2e.TestAWorkerThatLosesWhatItReceivesIsEmptied` plays 2245 on real processes, and fails on the servers of b198e301.
+`e2e.TestAWorkerThatLosesWhatItReceivesIsEmptied` plays 2245 on real processes, and `e2e.TestAWorkerWhoseLinkWasFullIsNotFilledAgain` plays 1137. Both fail on the servers of b198e301.

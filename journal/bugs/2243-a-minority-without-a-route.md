@@ -14,3 +14,4 @@ The client goes on saying that its worker is lost. Otherwise detours would hide 
 **Later,** [browsers and joiners](../detours.md) took detours too. Somebody who cannot reach the standby either still needs a relay.
 
 **Tests.** `client.TestAClientThatLosesItsRouteGoesByTheStandbyUntilItIsBack`, `ice.TestOnlyAPathThatHasAnsweredIsLedToTheOwner` and `plane.TestAStandbyPassesAClientsDatagramsOn`.
+`e2e.TestSomebodyWhoLosesHerRouteIsBackWithinTwoSeconds` holds real processes to the target, and fails on the servers of b198e301.

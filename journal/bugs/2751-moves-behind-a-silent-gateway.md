@@ -13,6 +13,6 @@
 
 **Cost.** A drain can take 10 s longer when a gateway freezes.
 
-**Left.** The same rehearsal still fails, by less: one drained person took 4.0 s, which is not traced, and the people behind the silent gateways had a p99 of 2.2 s. A sixth of a cell had just moved there, and so [had no standby yet](2750-a-zone-lost-during-a-drain.md).
+The same rehearsal then still failed, by less: one drained person took 4.0 s, which is not traced, and the people behind the silent gateways had a p99 of 2.2 s. A sixth of a cell had just moved there, and so [had no standby yet](2750-a-zone-lost-during-a-drain.md).
 
 **Tests.** `TestAStandbyThatHasTakenOverNoLongerExcusesASilentGateway` failed before. `TestADrainToANewStandbyWaitsWhileAGatewayIsSilent` has the first rule.

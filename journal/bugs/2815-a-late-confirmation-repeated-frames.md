@@ -11,6 +11,6 @@
 **Cost.** That tile waits for a new keyframe.
 
 **At any change of SSRC,** in b198e301 too, the Go client played the last keyframe twice. The new SSRC starts there on purpose, since a browser has dropped the old one by then, and a wait for another keyframe would lengthen its gap.
-So the Go client now knows those frames by their checksums, and leaves them out. That costs a CRC of the 32 frames after each keyframe. A still screen can repeat more frames than that, and those are still played again.
+So the Go client now knows those frames by their checksums, and leaves them out. At first it knew only the 32 frames after each keyframe, and a still screen can repeat all 1,024 that a worker caches. It now knows that many, for a CRC of each and 4 KB a slot.
 
-**Tests.** `TestALateConfirmationShowsNoFrameTwice` and `TestTheFramesThatANewSSRCRepeatsArePlayedOnce` failed before.
+**Tests.** `TestALateConfirmationShowsNoFrameTwice`, `TestTheFramesThatANewSSRCRepeatsArePlayedOnce` and `TestAllThatANewSSRCRepeatsOfAStillScreenIsPlayedOnce` failed before.

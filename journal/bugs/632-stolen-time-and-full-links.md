@@ -62,7 +62,7 @@ A lone one-core worker at the same load then showed it without any collection. I
 **Cause.** Rooms shared each round of the loop by their heads. A room of eight with four cameras has nearly three times as many packets for each head as a room of three.
 So the busiest rooms bore all of a shortage, and their frames passed the 400 ms after which they are of no use. That also set off shedding, which paused tiles for seconds.
 
-**Fix** (a00b98ba). A room's share grows by its own size for each 25 ms that its video has waited, up to six times. Rounds then get longer for everybody, which also makes a packet cheaper. Rooms that a crash has just brought get no such help.
+**Fix** (a00b98ba†). A room's share grows by its own size for each 25 ms that its video has waited, up to six times. Rounds then get longer for everybody, which also makes a packet cheaper. Rooms that a crash has just brought get no such help.
 
 That worker, with 660 people, was held to 75% of its CPU for a second, five times in each run. The first two rows ran in turns, on five shared cores.
 
@@ -79,8 +79,8 @@ The audio gap p99 was 125 and 107 ms before, and 126 and 115 after. On 32 cores 
 **The join p99 of 28 s is no queue.** It came again in the first of those runs. Two workers carry the same calls for a little less than three did, so after the kill the load fell under 0.7.
 The fleet then let in 211 people whom it had refused for up to half a minute, and the figure counts from their first try. The other runs refuse them to the end, and so never count them.
 
-**Still open.** Commit d6213b0b passed only two runs of three, on a host that withheld 0, 1 and 11% of the time. The second had 127 gaps near no fault, which were not traced.
+**Still open.** Commit d6213b0b† passed only two runs of three, on a host that withheld 0, 1 and 11% of the time. The second had 127 gaps near no fault, which were not traced.
 The gap p99s at the kill were 224, 246 and 404 ms. Survivors at a load of 0.8 have little to spare for a core that slows down, so the next thing to try is a lower limit for admission.
 
-Four later runs all passed, on hosts that withheld nothing: one of 84afafbb, and three in a row of 9ed221bf, on 22 cores while a soak ran on the other ten. Their gap p99s at the kill were 345, 291, 196 and 317 ms.
+Four later runs all passed, on hosts that withheld nothing: one of 84afafbb†, and three in a row of 9ed221bf†, on 22 cores while a soak ran on the other ten. Their gap p99s at the kill were 345, 291, 196 and 317 ms.
 So the 127 gaps did not come again, and their cause is still unknown. Admission's limit was not changed. [Bug 820](820-video-came-back-late.md) was mended in between, but nothing shows that it was the cause.

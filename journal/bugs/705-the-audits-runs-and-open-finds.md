@@ -6,17 +6,17 @@ From the fifth run on, the audit struck its heavy drains again ([704](704-an-epo
 | Build | Seed | Result |
 | --- | --- | --- |
 | 9f26f971 | 3917741027 | Broken: [700](700-a-drain-with-worn-keys.md) |
-| b7a5d88d | The same | Broken: the first wait of [701](701-four-waits-in-the-audit.md) |
+| b7a5d88d† | The same | Broken: the first wait of [701](701-four-waits-in-the-audit.md) |
 | With that fixed | 1388803183, with `HOSTS=1` | Broken: its other three. No later run had `HOSTS=1` |
-| With those fixed | 2150615254 | Broken: P3, by 1ff99a1b, in which a client passed an old owner's feed off as the new one's. That was reverted |
+| With those fixed | 2150615254 | Broken: P3, by 1ff99a1b†, in which a client passed an old owner's feed off as the new one's. That was reverted |
 | A little later | 3917741027 | Broken: 704, and a picture id that went back at a second crash |
-| bdf64a1e with 704's fix, on 7 cores and at most 38 ms late | The same | Broken: no video for 2.5 to 2.9 s after a kill, two picture ids that went back, and 24 handshakes |
+| bdf64a1e† with 704's fix, on 7 cores and at most 38 ms late | The same | Broken: no video for 2.5 to 2.9 s after a kill, two picture ids that went back, and 24 handshakes |
 | The same, at most 51 ms late | 2150615254 | Broken: no video for 2.8 s after a kill |
-| 3105b5d4 | 3917741027 | Broken, and of no use: the audit left every log unread for about 88 s (704) |
-| 61f82c15 | 5, with 30 people and only 20 plays of crashes | Passed |
-| 353b495f | 3917741027 | **Void:** nothing was broken, and 127 gaps were within the clients' own lateness |
-| e93f40f5, on a host that withheld over half of the CPU | 3917741027, 2150615254, and 1388803183 with `HOSTS=1` | All broken, with clients up to 5 s late. In one, a stream skipped a packet in a drain. Only the ends of the verdicts were kept. `--growth` passed |
-| e93f40f5, with 10 or 12 idle cores for each run | 3917741027 and 2150615254 | Passed |
+| 3105b5d4† | 3917741027 | Broken, and of no use: the audit left every log unread for about 88 s (704) |
+| 61f82c15† | 5, with 30 people and only 20 plays of crashes | Passed |
+| 353b495f† | 3917741027 | **Void:** nothing was broken, and 127 gaps were within the clients' own lateness |
+| e93f40f5†, on a host that withheld over half of the CPU | 3917741027, 2150615254, and 1388803183 with `HOSTS=1` | All broken, with clients up to 5 s late. In one, a stream skipped a packet in a drain. Only the ends of the verdicts were kept. `--growth` passed |
+| e93f40f5†, with 10 or 12 idle cores for each run | 3917741027 and 2150615254 | Passed |
 | The same | 3423056270, twice | Broken both times: paused tiles after a kill |
 | The same | 1388803183, with `HOSTS=1` | Broken: one listener's gap, and one instant played twice |
 

@@ -4,7 +4,7 @@
 
 **Showed as** 5 pictures that were older than one before, in 12 kills at 720p, for browsers with no standby. One possible cause was fixed at the time, and that was [not checked](../fetching.md#mistakes).
 
-**The check.** `test/standby.measure.ts` played 16 such kills for a Chromium viewer and 16 for a Firefox, on four busy cores. Commit 9f26f971 showed no older picture, and neither did 7f17558e.
+**The check.** `test/standby.measure.ts` played 16 such kills for a Chromium viewer and 16 for a Firefox, on four busy cores. Commit 9f26f971 showed no older picture, and neither did 7f17558e†.
 
 **The rest of its kind.** That fix covered only a slot that had resumed. But after any crash a publisher's top layer can be 300 ms behind its smallest, so a slot that had started on the small one could change to a keyframe that it had passed.
 For 3 s after a crash no slot now starts from a keyframe that is older than what it has sent. That needs the layers' times to be comparable. Each was dated by its first packet, which had waited in the pacer, so all now start from the log's clock.

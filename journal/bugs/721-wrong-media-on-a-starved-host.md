@@ -16,7 +16,7 @@ A fifth was video, and many frames were only 100 to 200 ms old. So we sorted two
 **Cause.** The checker dates a packet by its arrival, but forgot a stream 2 s after it had stopped being due. A generator that was 5 s behind then found no stream for packets that had come in time.
 The late audio is as late as those generators were, which also send it.
 
-**Fix** (f51eda31). The checker keeps the time until which a forgotten stream was allowed, and applies the same rule. Two plots in `TestPlantedBugs` show both sides of it.
+**Fix** (f51eda31†). The checker keeps the time until which a forgotten stream was allowed, and applies the same rule. Two plots in `TestPlantedBugs` show both sides of it.
 A model that had not written the change found it as strict.
 
 ## After two pauses it was sound that was really late
@@ -25,4 +25,4 @@ A model that had not written the change found it as strict.
 
 **Cause.** A successor fetches sound from up to 900 ms before its takeover, and took it for a second afterwards. These clients had no standby left, and needed 700 ms to reach it.
 
-**Fix** (a68081e8). Fetched sound that is 800 ms old when it comes is dropped. In `TestSoundThatWouldBeHeardASecondLateIsNotRetransmitted` it was 1.12 s late.
+**Fix** (a68081e8†). Fetched sound that is 800 ms old when it comes is dropped. In `TestSoundThatWouldBeHeardASecondLateIsNotRetransmitted` it was 1.12 s late.

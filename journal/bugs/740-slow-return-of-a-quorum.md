@@ -12,11 +12,11 @@ Each node verified its log. The winner then reopened its own for writing, and af
 | Build | Median (ms) | The three slowest | Clients' lag in all |
 | --- | --- | --- | --- |
 | 9f26f971 | 850 | 1,345, 1,506, 1,597 | 16 s |
-| 4984a5ee, with the head start | 610 | 1,596, 1,664, 1,814 | 15 s |
+| 4984a5ee†, with the head start | 610 | 1,596, 1,664, 1,814 | 15 s |
 | With one thread kept free of the load | 650 | 1,116, 1,187, 2,106 | 21 s |
 | The same, with timers in the code | 690 | 1,599, 1,703, 2,123 | 38 s |
 
-So the head start shortened the median, and not the tail. We guessed that the load was starving the join, and kept a thread free in ac54bab9. That did not help, and 0073e0e2 took it out. The timers then showed the library's decoding.
+So the head start shortened the median, and not the tail. We guessed that the load was starving the join, and kept a thread free in ac54bab9†. That did not help, and 0073e0e2† took it out. The timers then showed the library's decoding.
 We did not repeat the 30 plays after that last fix. The whole audit with the first seed then gave 1.73 s, with 41 s of lag. Reopening took 0.3 s of it, and waiting for the load 0.8 s.
 
 **Left.** The margin is thin, and a machine that is starved enough will pass 2 s again. Most of what remains is the load, which spends a quarter of its time growing large rooms' buffers.

@@ -8,7 +8,7 @@ The checker holds audio behind a narrow link to 200 ms only near a fault, and mo
 **Cause.** We modelled each viewer's queue in the worker, and logged each time that it passed 170 ms. In 139 cases of 140 the link had no estimate, since it carries all three tiles with room to spare. So nothing paced it.
 Most of those queues were built in one instant: a tile starts from the cache, with a keyframe and up to 400 ms of frames, and at a join three tiles do. Audio then waits behind some 100 KB.
 
-**Tried.** Commit 456c67ae has the second kind of trial, and b8f7b3fb removes it. Each row is one run of those 233 people.
+**Tried.** Commit 456c67ae† has the second kind of trial, and b8f7b3fb† removes it. Each row is one run of those 233 people.
 
 | A tile that starts from the cache is sent | Audio gaps of 200 ms or more | Speech lost, p99 in ms |
 | --- | --- | --- |

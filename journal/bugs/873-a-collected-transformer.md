@@ -17,6 +17,6 @@ Our worker kept a sender's two streams, but not the transformer. If a garbage co
 The last row is too small to prove anything by itself. The senders that died of a forced collection were in the same state as those that died by chance.
 
 **What else was considered.** Renewing a sender that encodes with nothing reaching its valve would need a timer and a negotiation, and would still lose a second of media. It was not built.
-The first fix, bb85c119, let go of a transformer when its stream ended. A `FinalizationRegistry` showed that none was freed after a connection closed, so the valve now tells the worker. After that, all 24 of one worker's old senders were freed.
+The first fix, bb85c119†, let go of a transformer when its stream ended. A `FinalizationRegistry` showed that none was freed after a connection closed, so the valve now tells the worker. After that, all 24 of one worker's old senders were freed.
 
 **Test.** "Chromium sends although the gate's worker collects garbage while a sender is set up", in `sdk/js/test/publishing.test.ts`, holds the page's thread while the worker collects. Before the fix, neither the microphone nor the camera sent a byte.

@@ -2,7 +2,7 @@
 
 **Open, and not traced.** It has no test.
 
-**Found by** `bin/audit --seed 892002422` on 658def15, in its only run. Two of 809 people, in two rooms on one worker, each had no video in one tile for 550 ms. That breaks P6 for bystanders. Neither the clients nor the disk had stalled.
+**Found by** `bin/audit --seed 892002422` on 658def15†, in its only run. Two of 809 people, in two rooms on one worker, each had no video in one tile for 550 ms. That breaks P6 for bystanders. Neither the clients nor the disk had stalled.
 
 | Second | What happened |
 | --- | --- |

@@ -1,79 +1,72 @@
 # 890. Open bugs and their tests
 
-A bug that stays open should have an entry in the [known issues](../../docs/known-issues.md), and a test that is marked as expected to fail. We matched the two lists.
-Of 53 entries, 17 had such a test. We added ten, each of which runs in virtual time or on plain data, in under half a second. That leaves 26 without one.
-Four entries were added later, and have no test either: see [833](833-open-finds-of-the-whole-fleet.md) and [876](876-two-tiles-froze-on-a-healthy-worker.md).
-The scenarios and measurements in the last column were not run again for this list, and we have not checked that the entries without a test still hold.
+A bug that stays open has an entry in the [known issues](../../docs/known-issues.md), and should have a test that is marked as expected to fail. `git grep -e knownbug.Expect -e 'knownBug('` lists the marks.
+This table has each entry, in that page's order, and each marked test. Over half of the entries have one. A marked test fails once its bug has gone. We have not checked that the others still hold.
 
 | Entry | Marked test | What else shows it, or why there is none |
 | --- | --- | --- |
-| Rooms are not saved, and some answers are not final | `TestALockOutlastsAnEmptyRoomBeforeTheUpgradeIsFinished` (new) | The repeated 404 and the undone drain have none yet: [bug 520](520-repeat-of-a-404.md), [bug 524](524-undo-misses-an-absent-worker.md) |
-| A restore is only partly fenced | `TestASessionThatARestoreLostReplacesNoPhoneBeforeTheUpgradeIsFinished` (new) | The other three need processes of the older release |
-| Video after a crash waits for a keyframe on lossy links | | A delay that `scenarios/lossy.yaml` measures. `TestACrashOnALossyLinkFreezesForUnderASecond` bounds it |
-| A worker that only its clients have lost is replaced late | | It is the length of a timeout, measured in [its decision](../lost-by-its-clients.md) |
-| A shared screen returns late from a crash | | It needs a real encoder: `sdk/js/test/screen.measure.ts`, [bug 711](711-screens-after-a-crash.md) |
-| Drains can pass 200 ms | `TestEverybodyBehindBusyGatewaysReachesTheNewOwnerAsSoon`, for one cause | The rest needs load: `scenarios/real-upgrade.yaml`, `scenarios/bench/large-drain-both.yaml` |
 | Stolen CPU gives gaps | `TestAWorkerIsNotFailedForItsFirstShortStall` | `scenarios/real-stolen.yaml` measures the gaps |
+| A fleet with under half the CPU that it needs | | It needs starved processes. `TestFaultsAmongStarvedServersDropNoCall` holds that no call ends |
 | A takeover disturbs the worker that takes over | | It needs a starved machine: [bug 702](702-a-takeover-holds-up-the-successors-calls.md) |
-| A worker's network fills up | | It needs a full link: [bug 632](632-stolen-time-and-full-links.md) |
-| A change of layer can disturb other viewers | | It needs a real encoder: `sdk/js/test/layers.measure.ts` |
-| A tile freezes when it changes from a late publisher | `TestASwitchAwayFromALatePublisherMakesNoLeapInTime` | |
-| A download can pause a tile for some seconds | | None yet, though a seed of the virtual link could show it. `TestACallKeepsItsShareBesideDownloads` plays downloads: [bug 633](633-shared-and-policed-links.md) |
+| Drains can pass 200 ms | `TestEverybodyBehindBusyGatewaysReachesTheNewOwnerAsSoon` | That is one cause. The rest needs load: `scenarios/real-upgrade.yaml` |
+| A zone that is lost just as a room moves within it | `TestAZoneThatIsLostAtADrainsClaimNeedsNoGateway` | [Bug 3202](3202-a-zone-lost-at-a-drains-claim.md) |
+| A worker's network can fill up | `TestAFullLinkThatAlwaysDropsTheSameVoicesImpairsItsWorker` | That is [bug 3203](3203-a-tests-link-always-dropped-the-same-voices.md). The gaps need a full link: [bug 632](632-stolen-time-and-full-links.md) |
+| Video after a crash waits for a keyframe | | `scenarios/lossy.yaml` measures that delay, and `TestACrashOnALossyLinkFreezesForUnderASecond` bounds it |
+| A handshake that takes over 10 s fails | `TestAClientThatKeepsTryingMayAnswerLate` | [Bug 3162](3162-a-late-answer-meets-a-second-handshake.md) |
+| A shared screen returns late from a crash | `TestAPageThatACrashHasCutIsShownWithinTwoSeconds` | [Bug 711](711-screens-after-a-crash.md) |
+| A partition can be a rejoin; her last reliable packet can be lost | | They are what remains of bugs 3141 and 3140, and were found by reading |
+| A VP8 picture can be smeared | `TestAPlayersBaseLayerIndexMovesForwardAcrossACrashInAnOutage` | |
+| Media can pause on a healthy worker | | Its cause is not known: [bug 876](876-two-tiles-froze-on-a-healthy-worker.md) |
+| Recorded packets can be forwarded again | `TestAStreamThatBeganJustBeforeACrashIsNotPlayedAgain`, `TestWhatFollowedALongLossUnloggedIsNotPlayedAgain` | [Bug 1050](1050-replays-after-a-crash.md) |
+| A change of layer can disturb that layer's other viewers | | It needs a real encoder: `sdk/js/test/layers.measure.ts` |
+| A crash can lose about 0.4 s more of a talker's sound | | None yet. Its cause is inferred in bug 3183 |
+| A talker's pause at a crash is reported as a gap | `TestATalkersShortPauseAtACrashIsNoGap` | |
+| A packet that is late across a drain is lost | `TestAudioThatIsHeldUpAcrossADrainIsHeardWithoutRedundancy`, `TestAudioThatIsHeldUpFor400msAcrossADrainIsStillHeard` | [Bug 87](087-losses-around-handoffs.md) |
+| Worn keys cost a handshake | `TestACrashThatFindsKeysWornOutNeedsNoGateway`, `TestKeysOutlastAnyNumberOfDrainsAfterANewLineage` | The case of an unfinished upgrade has none |
+| A download that fills her link can pause a tile | | None yet, though a seed of the virtual link could show it: [bug 633](633-shared-and-policed-links.md) |
 | A lossy, narrow link gives late video | | None yet, though a seed of the virtual link could show it |
-| New tiles can hold up audio on a narrow link | `TestTilesThatStartFromTheCacheDoNotHoldUpAudio` | |
+| New tiles can hold up audio | `TestTilesThatStartFromTheCacheDoNotHoldUpAudio` | [Bug 821](821-new-tiles-hold-up-audio.md) |
+| A camera can freeze for about 2 s | `TestAFallingUplinkWithADeepQueueStopsNoTileForLong` | |
 | A Firefox that only watches asks twice for lost packets | | It is Firefox's own behaviour: [bug 633](633-shared-and-policed-links.md) |
+| Somebody who reaches neither her worker nor its standby has no media | | None yet |
+| The whole fleet has not met its limits | | It needs hundreds of machines: `scenarios/fleet-cells.yaml` |
+| A worker can take 21 s to stop | | The audit shows it on some seeds: [bug 3271](3271-late-recoveries-with-no-gateway.md) |
 | A rush of joins waits | | It needs load: `make bench-overload`, and [rushes](../rushes.md) |
-| A fleet that has shrunk keeps no reserve | `TestAFleetThatHasJustShrunkKeepsAReserve` (new) | |
-| A rush of new rooms leaves meetings no space to grow | `TestARushOfNewRoomsLeavesSpaceForTheMeetingsToGrow` | |
-| The whole fleet has not met its limits | | It needs hundreds of machines: `scenarios/fleet-short.yaml` |
-| Every gateway hears of every room | | A cost with no limit to assert, measured in [a larger fleet](../three-times.md) |
-| A shard that restarts whole takes seconds to return | `TestAShardServesWithinTwoSecondsOfItsQuorumHoweverLongItsLog` | |
-| A quorum is lost while a node gets a new name | `TestAQuorumLostInARenamingReturnsByItself` | |
-| An added shard depends on the older ones | `TestAnAddedShardMakesRoomsWhileAnOlderOneIsDown` (new) | No command moves a saved room, so a test has nothing to call |
-| A store of one node cannot declare a restore | | The procedure does not exist, so a test has nothing to call: [bug 604](604-restored-log.md) |
-| Clients keep trying after a store is replaced by another | | It is the price of what `TestAnotherClustersGatewayNeitherEndsNorSplitsACall` requires |
-| A crash during a wide partition heals late | `TestAWorkerThatDiesUnderTheGuardIsReplacedWithNoGateway` | |
-| Media stops for somebody who reaches no gateway | `TestSomebodyWithoutSignallingKeepsTheirMediaPastADrainsDeadline`, `TestSomebodyWithoutSignallingKeepsTheirMediaThroughALongOutage` | |
-| A tile waits when its stream changes | "leaves the old SSRCs playing" in `sdk/js/test/sound.test.ts` | |
-| A newcomer gets her media late | | None yet. The audit excuses the wait for her keys, as `TestANewcomerWaitsOnlyWhileHerKeysCannotCommit` says. For browsers see [bug 802](802-a-drain-overtook-a-handshake.md) |
-| Somebody who has closed her page stays in the roster | | Nothing tells her from somebody who will return, whose place must be kept |
-| A refused join gets in after a key is retired | `TestAJoinThatMayCommitIsNotRefusedForItsRetiredKey` | |
+| A cell borrows only from the two before it | | It is the price of [cells](../cells.md) |
+| A shard that restarts whole takes nearly 3 s to return | `TestAShardServesWithinTwoSecondsOfItsQuorumHoweverLongItsLog` | |
+| An added shard depends on the older ones | `TestAnAddedShardMakesRoomsWhileAnOlderOneIsDown` | No command moves a saved room, so a test of that has nothing to call |
+| A disk from before a restore can stop a shard | `TestAnAbandonedEraStopsNoShard` | |
+| A new era leaves sessions unbilled | `TestSessionsAreBilledIfEveryDiskIsLostWithTheirOwner` | [Bug 3041](3041-a-new-era-billed-nobody.md) |
+| Replaced machines can run a second store | `TestMachinesThatWereReplacedBeforeDisksHadIDsRunNoStore` | |
+| An upgrade from the first version can import damage | `TestUpgradeImportsNoSharedDamageThatIsOlderThanTheLog` | |
+| Clients keep trying for ever if a lost store is founded under a new id | `TestAClientOfAStoreThatWasReplacedIsToldThatItsCallIsOver` | It is the price of what `TestAnotherClustersGatewayNeitherEndsNorSplitsACall` requires |
+| People who are cut off with a replaced worker go on hearing each other | `TestAnOwnerThatNoServerCanReachStops` | |
+| A crash heals late | `TestAWorkerThatDiesUnderTheGuardIsReplacedWithNoGateway` | |
+| A crash while every gateway is down can wait for their return | | The audit shows it on some seeds: [bug 3271](3271-late-recoveries-with-no-gateway.md) |
+| A gateway with a mistyped `--store` is ready | `TestAGatewayWithAMistypedStoreIsNeverReady` | |
+| Media stops for a browser with no access to frames that reaches no gateway | | It needs such a browser, and an outage that outlasts a block |
+| A talker on a starved device is heard late | | None yet: [bug 3222](3222-a-slow-audio-clock-looks-like-a-replay.md) |
+| A browser's tile waits when its SSRC changes | "leaves the old SSRCs playing" in `sdk/js/test/sound.test.ts` | |
+| A newcomer gets her media late | | None yet. The audit excuses the wait for her keys, as `TestANewcomerWaitsOnlyWhileHerKeysCannotCommit` says |
+| Somebody who has closed her page remains in the roster | `TestSomebodyWhoHasClosedHerPageAtACrashIsRemovedInTime` | |
+| A join that was given up can end her other device's call | `TestAJoinThatIsGivenUpOnceItIsLoggedReplacesNobody` | |
 | Clients redial a gateway that stalls across a drain | `TestAFeedThatADrainsMediaOvertookCostsNoConnection` | |
-| A gateway in half of a large fleet misjudges a partition | `TestAGatewayInALargeMinorityIsNotMisledByItsSample` (new) | |
 | Proxies with default settings add delays | `TestABalancerThatKeepsPickingASilentGatewayCostsUnderTwoSeconds`, `TestGatewaysRestartInTurnBehindNginxWithItsDefaults` | |
 | Firefox returns late from an outage | "is back as soon with its six connections to a server" in `sdk/js/src/session.test.ts` | |
-| Firefox behind many TURN servers recovers slowly | | It needs Firefox and TURN servers, and its cause is not known |
-| An old SDK needs a new handshake after a crash | `TestABrowserWhoseClockStoppedIsHeardAfterAnUnmuteJustBeforeACrash` | |
-| A player goes dark when its relay crashes | | It depends on a real player's pace: [relays](../relay.md) |
-| A frozen relay holds a crashed one's share of their port | | It needs real processes and the kernel's shared ports: [frozen relays](../frozen-processes.md) |
-| A stream is lost with its worker and every relay | | It needs real processes of workers and relays |
-| A WHIP or WHEP session ends | `TestAPlayerKeepsItsSessionThroughANewLineageOfTheStore` (new) | A move in the handshake and an ICE restart need a real client |
-| A new relay can pass on a replaced worker's packets | `TestARelayThatTheSuccessorCannotReachShutsTheOldOwnerOut` (new) | |
+| Firefox behind many TURN servers | | It needs Firefox and TURN servers, and its cause is not known |
+| An SDK before the fifth version can need a new handshake after a crash | `TestABrowserWhoseClockStoppedIsHeardAfterAnUnmuteJustBeforeACrash` | |
+| A paused stream loses its start after a crash | `TestAPausedStreamWithNoReportsLosesLittleThoughItsRoomWaitedForAWorker` | |
+| A player stops in a long store outage | `TestAPlayersVideoOutlastsAnyOutage` | |
+| A WHIP or WHEP session ends | `TestAPlayerKeepsItsSessionThroughANewLineageOfTheStore` | The other causes need a real client |
+| A relay that hears only a replaced worker passes its packets on | `TestARelayThatIsCutOffWithTheOldOwnerShutsItOut` | |
 | A client does not return from a relay | | It needs a real client whose UDP is blocked and then let through |
-| A busy relay gave gaps once | | It was seen once, in `scenarios/bench/relay-cost.yaml` |
-| A gateway's crash in a negotiation is a rejoin | | It needs a real browser and a race: [2515](2514-two-costs-of-a-gateways-crash.md) |
+| A relay with four busy loops can give gaps | | It was seen once, in `scenarios/bench/relay-cost.yaml` |
+| A gateway's crash while `livekit-client` adds a section for a track is a rejoin | `TestACrashAsASectionIsAdded` | |
+| The Go SDK misses the packets that were on their way to it at a gateway's crash | | That SDK cannot say what it has had |
 | Firefox 140 can miss a reliable packet at a gateway's crash | `TestACrashDuringARetransmissionCostsUsrsctpNoPacket` | |
-| LiveKit's Go SDK misses packets at a gateway's crash | | That SDK cannot say what it has had |
-| LiveKit's Go SDK is slow to leave a frozen gateway | | It needs that SDK and 35 s. `TestMeasureEachProcessFailing` measures the remedy |
-| A recorder that cannot store loses what it holds | | It needs a process to die with what only its memory holds |
-| A recording is never finished | | No command joins the parts, so a test has nothing to call: [recording](../recording.md) |
-| A lost screen or voice is not listed as a hole | `TestAScreenOfWhichNoPacketEverComesIsAHole` (new) | |
-| A track's file repeats a few pictures | `TestFramesThatTwoPartsHaveAreInTheFileOnce` | |
-| A drain can cost a handshake | `TestKeysOutlastAnyNumberOfDrainsAfterANewLineage` (new) | The case of an unfinished upgrade has none yet |
-| A packet that is late across a drain is lost | `TestAudioThatIsHeldUpAcrossADrainIsHeardWithoutRedundancy`, `TestAudioThatIsHeldUpFor400msAcrossADrainIsStillHeard` | |
-
-The new tests of the relay and the recorder drive the part that decides, which today lacks the fact that it would need. A fix must bring that fact from elsewhere, so it will have to extend their set-up.
-
-## Marked tests without an entry
-
-Each shows a limit of the design, which the manual states elsewhere.
-
-| Test | Stated in |
-| --- | --- |
-| `TestAnOwnerThatNoServerCanReachStops` | The [promises](../../docs/promises.md): people who are cut off with their owner go on hearing each other |
-| `TestAStreamThatBeganJustBeforeACrashIsNotPlayedAgain` | [Replays toward a worker](../../docs/promises.md#replays-toward-a-worker) |
-| `TestUpgradeImportsNoDamageThatMostCopiesShare` | The promises: the first release stored no checksums |
-| `TestAGatewayWithAMistypedStoreIsNeverReady` | The [limits](../../docs/limits.md): it looks like an outage |
+| The Go SDK takes 35 s to leave a frozen gateway | | It needs that SDK and 35 s. `TestMeasureEachProcessFailing` measures the remedy |
+| New keys can be a rejoin | | Those are limits of the clients. `TestAClientThatCannotRenewItsKeysJoinsAgain` and `TestAPacketThatARestartLostForGoodIsARejoin` hold the rejoin: [bug 3042](3042-worn-keys-make-a-phone-rejoin.md) |
+| A recording has a hole | `TestWhatARecorderCouldNotStoreOutlastsItsMachine` | |
 
 ## The rules of encryption
 

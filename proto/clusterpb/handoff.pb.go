@@ -406,7 +406,9 @@ type HandoffState struct {
 	// Packets that are too old for layers, and that a viewer's pacer still holds.
 	Backlogs []*LayerState `protobuf:"bytes,5,rep,name=backlogs,proto3" json:"backlogs,omitempty"`
 	// What the old owner has measured and not logged.
-	Tallies       []*logpb.Tally `protobuf:"bytes,410,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	Tallies []*logpb.Tally `protobuf:"bytes,410,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	// Those of clients that cannot begin another. From version 6.
+	Handshakes    []*Handshake `protobuf:"bytes,200,rep,name=handshakes,proto3" json:"handshakes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +485,92 @@ func (x *HandoffState) GetTallies() []*logpb.Tally {
 	return nil
 }
 
+func (x *HandoffState) GetHandshakes() []*Handshake {
+	if x != nil {
+		return x.Handshakes
+	}
+	return nil
+}
+
+// Handshake is a DTLS handshake that the client may not have finished.
+type Handshake struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Participant uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	// These three repeat it. They are set only if the old owner has not used its keys.
+	Seed     []byte   `protobuf:"bytes,2,opt,name=seed,proto3" json:"seed,omitempty"`
+	Received [][]byte `protobuf:"bytes,3,rep,name=received,proto3" json:"received,omitempty"`
+	Moves    uint32   `protobuf:"varint,4,opt,name=moves,proto3" json:"moves,omitempty"`
+	// Otherwise this is what the client may yet need.
+	LastFlight    [][]byte `protobuf:"bytes,5,rep,name=last_flight,json=lastFlight,proto3" json:"last_flight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Handshake) Reset() {
+	*x = Handshake{}
+	mi := &file_clusterpb_handoff_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handshake) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handshake) ProtoMessage() {}
+
+func (x *Handshake) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_handoff_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handshake.ProtoReflect.Descriptor instead.
+func (*Handshake) Descriptor() ([]byte, []int) {
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Handshake) GetParticipant() uint32 {
+	if x != nil {
+		return x.Participant
+	}
+	return 0
+}
+
+func (x *Handshake) GetSeed() []byte {
+	if x != nil {
+		return x.Seed
+	}
+	return nil
+}
+
+func (x *Handshake) GetReceived() [][]byte {
+	if x != nil {
+		return x.Received
+	}
+	return nil
+}
+
+func (x *Handshake) GetMoves() uint32 {
+	if x != nil {
+		return x.Moves
+	}
+	return 0
+}
+
+func (x *Handshake) GetLastFlight() [][]byte {
+	if x != nil {
+		return x.LastFlight
+	}
+	return nil
+}
+
 type MemberState struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Participant uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
@@ -507,7 +595,7 @@ type MemberState struct {
 
 func (x *MemberState) Reset() {
 	*x = MemberState{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[6]
+	mi := &file_clusterpb_handoff_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +607,7 @@ func (x *MemberState) String() string {
 func (*MemberState) ProtoMessage() {}
 
 func (x *MemberState) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[6]
+	mi := &file_clusterpb_handoff_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +620,7 @@ func (x *MemberState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberState.ProtoReflect.Descriptor instead.
 func (*MemberState) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MemberState) GetParticipant() uint32 {
@@ -623,7 +711,7 @@ type SsrcRange struct {
 
 func (x *SsrcRange) Reset() {
 	*x = SsrcRange{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[7]
+	mi := &file_clusterpb_handoff_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +723,7 @@ func (x *SsrcRange) String() string {
 func (*SsrcRange) ProtoMessage() {}
 
 func (x *SsrcRange) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[7]
+	mi := &file_clusterpb_handoff_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +736,7 @@ func (x *SsrcRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SsrcRange.ProtoReflect.Descriptor instead.
 func (*SsrcRange) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SsrcRange) GetFirst() uint32 {
@@ -697,7 +785,7 @@ type SlotState struct {
 
 func (x *SlotState) Reset() {
 	*x = SlotState{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[8]
+	mi := &file_clusterpb_handoff_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +797,7 @@ func (x *SlotState) String() string {
 func (*SlotState) ProtoMessage() {}
 
 func (x *SlotState) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[8]
+	mi := &file_clusterpb_handoff_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +810,7 @@ func (x *SlotState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotState.ProtoReflect.Descriptor instead.
 func (*SlotState) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SlotState) GetIndexes() *IndexState {
@@ -847,7 +935,7 @@ type Quality struct {
 
 func (x *Quality) Reset() {
 	*x = Quality{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[9]
+	mi := &file_clusterpb_handoff_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +947,7 @@ func (x *Quality) String() string {
 func (*Quality) ProtoMessage() {}
 
 func (x *Quality) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[9]
+	mi := &file_clusterpb_handoff_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +960,7 @@ func (x *Quality) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quality.ProtoReflect.Descriptor instead.
 func (*Quality) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Quality) GetSpatial() uint32 {
@@ -905,7 +993,7 @@ type IndexState struct {
 
 func (x *IndexState) Reset() {
 	*x = IndexState{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[10]
+	mi := &file_clusterpb_handoff_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1005,7 @@ func (x *IndexState) String() string {
 func (*IndexState) ProtoMessage() {}
 
 func (x *IndexState) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[10]
+	mi := &file_clusterpb_handoff_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1018,7 @@ func (x *IndexState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexState.ProtoReflect.Descriptor instead.
 func (*IndexState) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IndexState) GetSsrc() uint32 {
@@ -972,7 +1060,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[11]
+	mi := &file_clusterpb_handoff_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1072,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[11]
+	mi := &file_clusterpb_handoff_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1085,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Window) GetNext() uint64 {
@@ -1034,14 +1122,17 @@ type Segment struct {
 	Capped       bool   `protobuf:"varint,13,opt,name=capped,proto3" json:"capped,omitempty"`
 	CeilingFrame uint32 `protobuf:"varint,14,opt,name=ceiling_frame,json=ceilingFrame,proto3" json:"ceiling_frame,omitempty"`
 	// How many ticks just below the ceiling are free for late frames. Under 256.
-	Unused        uint32 `protobuf:"varint,15,opt,name=unused,proto3" json:"unused,omitempty"`
+	Unused uint32 `protobuf:"varint,15,opt,name=unused,proto3" json:"unused,omitempty"`
+	// If followed, the slot has since begun anew, at the picture id next_picture.
+	Followed      bool   `protobuf:"varint,16,opt,name=followed,proto3" json:"followed,omitempty"`
+	NextPicture   uint32 `protobuf:"varint,17,opt,name=next_picture,json=nextPicture,proto3" json:"next_picture,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[12]
+	mi := &file_clusterpb_handoff_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1144,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[12]
+	mi := &file_clusterpb_handoff_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1157,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Segment) GetTrack() uint32 {
@@ -1174,6 +1265,20 @@ func (x *Segment) GetUnused() uint32 {
 	return 0
 }
 
+func (x *Segment) GetFollowed() bool {
+	if x != nil {
+		return x.Followed
+	}
+	return false
+}
+
+func (x *Segment) GetNextPicture() uint32 {
+	if x != nil {
+		return x.NextPicture
+	}
+	return 0
+}
+
 type InboundState struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ssrc   uint32                 `protobuf:"varint,1,opt,name=ssrc,proto3" json:"ssrc,omitempty"`
@@ -1190,7 +1295,7 @@ type InboundState struct {
 
 func (x *InboundState) Reset() {
 	*x = InboundState{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[13]
+	mi := &file_clusterpb_handoff_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1307,7 @@ func (x *InboundState) String() string {
 func (*InboundState) ProtoMessage() {}
 
 func (x *InboundState) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[13]
+	mi := &file_clusterpb_handoff_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1320,7 @@ func (x *InboundState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboundState.ProtoReflect.Descriptor instead.
 func (*InboundState) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InboundState) GetSsrc() uint32 {
@@ -1294,7 +1399,7 @@ type LayerState struct {
 
 func (x *LayerState) Reset() {
 	*x = LayerState{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[14]
+	mi := &file_clusterpb_handoff_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1411,7 @@ func (x *LayerState) String() string {
 func (*LayerState) ProtoMessage() {}
 
 func (x *LayerState) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[14]
+	mi := &file_clusterpb_handoff_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1424,7 @@ func (x *LayerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerState.ProtoReflect.Descriptor instead.
 func (*LayerState) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LayerState) GetTrack() uint32 {
@@ -1443,7 +1548,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[15]
+	mi := &file_clusterpb_handoff_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1560,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[15]
+	mi := &file_clusterpb_handoff_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1573,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Timeline) GetTimestamp() uint32 {
@@ -1551,7 +1656,7 @@ type CachedPacket struct {
 
 func (x *CachedPacket) Reset() {
 	*x = CachedPacket{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[16]
+	mi := &file_clusterpb_handoff_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1668,7 @@ func (x *CachedPacket) String() string {
 func (*CachedPacket) ProtoMessage() {}
 
 func (x *CachedPacket) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[16]
+	mi := &file_clusterpb_handoff_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1681,7 @@ func (x *CachedPacket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedPacket.ProtoReflect.Descriptor instead.
 func (*CachedPacket) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CachedPacket) GetIndex() uint64 {
@@ -1652,17 +1757,27 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\tdatagrams\x18\x01 \x03(\v2\x19.lantern.cluster.DatagramR\tdatagrams\"@\n" +
 	"\bDatagram\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x88\x03\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xc5\x03\n" +
 	"\fHandoffState\x126\n" +
 	"\amembers\x18\x01 \x03(\v2\x1c.lantern.cluster.MemberStateR\amembers\x123\n" +
 	"\x06layers\x18\x02 \x03(\v2\x1b.lantern.cluster.LayerStateR\x06layers\x12!\n" +
 	"\ftalker_slots\x18\x03 \x03(\rR\vtalkerSlots\x12D\n" +
 	"\ademands\x18\x04 \x03(\v2*.lantern.cluster.HandoffState.DemandsEntryR\ademands\x127\n" +
 	"\bbacklogs\x18\x05 \x03(\v2\x1b.lantern.cluster.LayerStateR\bbacklogs\x12-\n" +
-	"\atallies\x18\x9a\x03 \x03(\v2\x12.lantern.log.TallyR\atallies\x1a:\n" +
+	"\atallies\x18\x9a\x03 \x03(\v2\x12.lantern.log.TallyR\atallies\x12;\n" +
+	"\n" +
+	"handshakes\x18\xc8\x01 \x03(\v2\x1a.lantern.cluster.HandshakeR\n" +
+	"handshakes\x1a:\n" +
 	"\fDemandsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb8\x03\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x94\x01\n" +
+	"\tHandshake\x12 \n" +
+	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x12\n" +
+	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1a\n" +
+	"\breceived\x18\x03 \x03(\fR\breceived\x12\x14\n" +
+	"\x05moves\x18\x04 \x01(\rR\x05moves\x12\x1f\n" +
+	"\vlast_flight\x18\x05 \x03(\fR\n" +
+	"lastFlight\"\xb8\x03\n" +
 	"\vMemberState\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x19\n" +
 	"\bkeyed_at\x18\x02 \x01(\x04R\akeyedAt\x12\x12\n" +
@@ -1713,7 +1828,7 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\x06frozen\x18\x04 \x03(\x04R\x06frozen\"0\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x12\n" +
-	"\x04used\x18\x02 \x03(\x06R\x04used\"\x91\x03\n" +
+	"\x04used\x18\x02 \x03(\x06R\x04used\"\xd0\x03\n" +
 	"\aSegment\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\rR\x05track\x12\x14\n" +
 	"\x05layer\x18\x02 \x01(\rR\x05layer\x12\x0e\n" +
@@ -1731,7 +1846,9 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\aceiling\x18\f \x01(\rR\aceiling\x12\x16\n" +
 	"\x06capped\x18\r \x01(\bR\x06capped\x12#\n" +
 	"\rceiling_frame\x18\x0e \x01(\rR\fceilingFrame\x12\x16\n" +
-	"\x06unused\x18\x0f \x01(\rR\x06unused\"\xbb\x01\n" +
+	"\x06unused\x18\x0f \x01(\rR\x06unused\x12\x1a\n" +
+	"\bfollowed\x18\x10 \x01(\bR\bfollowed\x12!\n" +
+	"\fnext_picture\x18\x11 \x01(\rR\vnextPicture\"\xbb\x01\n" +
 	"\fInboundState\x12\x12\n" +
 	"\x04ssrc\x18\x01 \x01(\rR\x04ssrc\x12\x10\n" +
 	"\x03mid\x18\x02 \x01(\tR\x03mid\x12\x10\n" +
@@ -1790,7 +1907,7 @@ func file_clusterpb_handoff_proto_rawDescGZIP() []byte {
 	return file_clusterpb_handoff_proto_rawDescData
 }
 
-var file_clusterpb_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_clusterpb_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_clusterpb_handoff_proto_goTypes = []any{
 	(*HandoffRequest)(nil), // 0: lantern.cluster.HandoffRequest
 	(*Handoff)(nil),        // 1: lantern.cluster.Handoff
@@ -1798,50 +1915,52 @@ var file_clusterpb_handoff_proto_goTypes = []any{
 	(*Relay)(nil),          // 3: lantern.cluster.Relay
 	(*Datagram)(nil),       // 4: lantern.cluster.Datagram
 	(*HandoffState)(nil),   // 5: lantern.cluster.HandoffState
-	(*MemberState)(nil),    // 6: lantern.cluster.MemberState
-	(*SsrcRange)(nil),      // 7: lantern.cluster.SsrcRange
-	(*SlotState)(nil),      // 8: lantern.cluster.SlotState
-	(*Quality)(nil),        // 9: lantern.cluster.Quality
-	(*IndexState)(nil),     // 10: lantern.cluster.IndexState
-	(*Window)(nil),         // 11: lantern.cluster.Window
-	(*Segment)(nil),        // 12: lantern.cluster.Segment
-	(*InboundState)(nil),   // 13: lantern.cluster.InboundState
-	(*LayerState)(nil),     // 14: lantern.cluster.LayerState
-	(*Timeline)(nil),       // 15: lantern.cluster.Timeline
-	(*CachedPacket)(nil),   // 16: lantern.cluster.CachedPacket
-	nil,                    // 17: lantern.cluster.HandoffState.DemandsEntry
-	(*logpb.Claim)(nil),    // 18: lantern.log.Claim
-	(*logpb.Tally)(nil),    // 19: lantern.log.Tally
-	(signalpb.Codec)(0),    // 20: lantern.signal.Codec
+	(*Handshake)(nil),      // 6: lantern.cluster.Handshake
+	(*MemberState)(nil),    // 7: lantern.cluster.MemberState
+	(*SsrcRange)(nil),      // 8: lantern.cluster.SsrcRange
+	(*SlotState)(nil),      // 9: lantern.cluster.SlotState
+	(*Quality)(nil),        // 10: lantern.cluster.Quality
+	(*IndexState)(nil),     // 11: lantern.cluster.IndexState
+	(*Window)(nil),         // 12: lantern.cluster.Window
+	(*Segment)(nil),        // 13: lantern.cluster.Segment
+	(*InboundState)(nil),   // 14: lantern.cluster.InboundState
+	(*LayerState)(nil),     // 15: lantern.cluster.LayerState
+	(*Timeline)(nil),       // 16: lantern.cluster.Timeline
+	(*CachedPacket)(nil),   // 17: lantern.cluster.CachedPacket
+	nil,                    // 18: lantern.cluster.HandoffState.DemandsEntry
+	(*logpb.Claim)(nil),    // 19: lantern.log.Claim
+	(*logpb.Tally)(nil),    // 20: lantern.log.Tally
+	(signalpb.Codec)(0),    // 21: lantern.signal.Codec
 }
 var file_clusterpb_handoff_proto_depIdxs = []int32{
-	18, // 0: lantern.cluster.HandoffRequest.claim:type_name -> lantern.log.Claim
-	18, // 1: lantern.cluster.HandoffRequest.notice:type_name -> lantern.log.Claim
+	19, // 0: lantern.cluster.HandoffRequest.claim:type_name -> lantern.log.Claim
+	19, // 1: lantern.cluster.HandoffRequest.notice:type_name -> lantern.log.Claim
 	2,  // 2: lantern.cluster.Handoff.precopy:type_name -> lantern.cluster.Parts
 	2,  // 3: lantern.cluster.Handoff.handoff_state:type_name -> lantern.cluster.Parts
 	3,  // 4: lantern.cluster.Handoff.relay:type_name -> lantern.cluster.Relay
 	0,  // 5: lantern.cluster.Handoff.request:type_name -> lantern.cluster.HandoffRequest
 	4,  // 6: lantern.cluster.Relay.datagrams:type_name -> lantern.cluster.Datagram
-	6,  // 7: lantern.cluster.HandoffState.members:type_name -> lantern.cluster.MemberState
-	14, // 8: lantern.cluster.HandoffState.layers:type_name -> lantern.cluster.LayerState
-	17, // 9: lantern.cluster.HandoffState.demands:type_name -> lantern.cluster.HandoffState.DemandsEntry
-	14, // 10: lantern.cluster.HandoffState.backlogs:type_name -> lantern.cluster.LayerState
-	19, // 11: lantern.cluster.HandoffState.tallies:type_name -> lantern.log.Tally
-	8,  // 12: lantern.cluster.MemberState.slots:type_name -> lantern.cluster.SlotState
-	13, // 13: lantern.cluster.MemberState.inbound:type_name -> lantern.cluster.InboundState
-	7,  // 14: lantern.cluster.MemberState.fresh_ssrcs:type_name -> lantern.cluster.SsrcRange
-	10, // 15: lantern.cluster.SlotState.indexes:type_name -> lantern.cluster.IndexState
-	12, // 16: lantern.cluster.SlotState.segments:type_name -> lantern.cluster.Segment
-	9,  // 17: lantern.cluster.SlotState.allowed:type_name -> lantern.cluster.Quality
-	11, // 18: lantern.cluster.InboundState.window:type_name -> lantern.cluster.Window
-	16, // 19: lantern.cluster.LayerState.packets:type_name -> lantern.cluster.CachedPacket
-	15, // 20: lantern.cluster.LayerState.timeline:type_name -> lantern.cluster.Timeline
-	20, // 21: lantern.cluster.LayerState.codec:type_name -> lantern.signal.Codec
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	7,  // 7: lantern.cluster.HandoffState.members:type_name -> lantern.cluster.MemberState
+	15, // 8: lantern.cluster.HandoffState.layers:type_name -> lantern.cluster.LayerState
+	18, // 9: lantern.cluster.HandoffState.demands:type_name -> lantern.cluster.HandoffState.DemandsEntry
+	15, // 10: lantern.cluster.HandoffState.backlogs:type_name -> lantern.cluster.LayerState
+	20, // 11: lantern.cluster.HandoffState.tallies:type_name -> lantern.log.Tally
+	6,  // 12: lantern.cluster.HandoffState.handshakes:type_name -> lantern.cluster.Handshake
+	9,  // 13: lantern.cluster.MemberState.slots:type_name -> lantern.cluster.SlotState
+	14, // 14: lantern.cluster.MemberState.inbound:type_name -> lantern.cluster.InboundState
+	8,  // 15: lantern.cluster.MemberState.fresh_ssrcs:type_name -> lantern.cluster.SsrcRange
+	11, // 16: lantern.cluster.SlotState.indexes:type_name -> lantern.cluster.IndexState
+	13, // 17: lantern.cluster.SlotState.segments:type_name -> lantern.cluster.Segment
+	10, // 18: lantern.cluster.SlotState.allowed:type_name -> lantern.cluster.Quality
+	12, // 19: lantern.cluster.InboundState.window:type_name -> lantern.cluster.Window
+	17, // 20: lantern.cluster.LayerState.packets:type_name -> lantern.cluster.CachedPacket
+	16, // 21: lantern.cluster.LayerState.timeline:type_name -> lantern.cluster.Timeline
+	21, // 22: lantern.cluster.LayerState.codec:type_name -> lantern.signal.Codec
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_handoff_proto_init() }
@@ -1863,7 +1982,7 @@ func file_clusterpb_handoff_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_handoff_proto_rawDesc), len(file_clusterpb_handoff_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

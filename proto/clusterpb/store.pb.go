@@ -1232,6 +1232,8 @@ type Standing struct {
 	Unlinked bool `protobuf:"varint,2,opt,name=unlinked,proto3" json:"unlinked,omitempty"`
 	// There is no gateway that could link to the worker.
 	NoGateways bool `protobuf:"varint,3,opt,name=no_gateways,json=noGateways,proto3" json:"no_gateways,omitempty"`
+	// There are gateways, and none of them reaches any worker.
+	AllBlind bool `protobuf:"varint,4,opt,name=all_blind,json=allBlind,proto3" json:"all_blind,omitempty"`
 	// The shard's era.
 	Era uint32 `protobuf:"varint,60,opt,name=era,proto3" json:"era,omitempty"`
 	// The store may have lost changes before its present lineage. The worker must tell the app to read its rooms again.
@@ -1299,6 +1301,13 @@ func (x *Standing) GetUnlinked() bool {
 func (x *Standing) GetNoGateways() bool {
 	if x != nil {
 		return x.NoGateways
+	}
+	return false
+}
+
+func (x *Standing) GetAllBlind() bool {
+	if x != nil {
+		return x.AllBlind
 	}
 	return false
 }
@@ -2320,7 +2329,9 @@ type Assign struct {
 	// For a room that is yet to be opened: when this leader last refused to make it, or 0.
 	RefusedUs int64 `protobuf:"varint,80,opt,name=refused_us,json=refusedUs,proto3" json:"refused_us,omitempty"`
 	// The room's saved settings, if it has any, for the entry that opens a new log.
-	Saving        *logpb.Saving `protobuf:"bytes,122,opt,name=saving,proto3" json:"saving,omitempty"`
+	Saving *logpb.Saving `protobuf:"bytes,122,opt,name=saving,proto3" json:"saving,omitempty"`
+	// As in a LeaderHeartbeat that was sent now. It shows a later leader that the claim had committed. From version 6.
+	Progress      uint64 `protobuf:"varint,200,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2409,6 +2420,13 @@ func (x *Assign) GetSaving() *logpb.Saving {
 		return x.Saving
 	}
 	return nil
+}
+
+func (x *Assign) GetProgress() uint64 {
+	if x != nil {
+		return x.Progress
+	}
+	return 0
 }
 
 // Prepare asks a worker to load a room that may be about to move to it. It
@@ -5164,12 +5182,13 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x06recall\x18\xc8\x01 \x01(\v2\x18.lantern.cluster.HoldingH\x00R\x06recall\x12.\n" +
 	"\x04node\x18\v \x01(\v2\x1a.lantern.cluster.NodeStateR\x04node\x12'\n" +
 	"\x0frefuses_process\x18\f \x01(\bR\x0erefusesProcessB\x06\n" +
-	"\x04kindJ\x04\b\x0e\x10\x0f\"\xfd\x02\n" +
+	"\x04kindJ\x04\b\x0e\x10\x0f\"\x9a\x03\n" +
 	"\bStanding\x12\x18\n" +
 	"\adrained\x18\x01 \x01(\bR\adrained\x12\x1a\n" +
 	"\bunlinked\x18\x02 \x01(\bR\bunlinked\x12\x1f\n" +
 	"\vno_gateways\x18\x03 \x01(\bR\n" +
-	"noGateways\x12\x10\n" +
+	"noGateways\x12\x1b\n" +
+	"\tall_blind\x18\x04 \x01(\bR\ballBlind\x12\x10\n" +
 	"\x03era\x18< \x01(\rR\x03era\x12\x1f\n" +
 	"\vnotice_owed\x18P \x01(\bR\n" +
 	"noticeOwed\x12\x18\n" +
@@ -5258,7 +5277,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\rR\aversion\x12\x14\n" +
 	"\x05ended\x18\x04 \x01(\bR\x05ended\x12#\n" +
 	"\rexpected_size\x18\x05 \x01(\rR\fexpectedSize\x12(\n" +
-	"\x05saved\x18\x06 \x01(\v2\x12.lantern.log.SavedR\x05saved\"\x9b\x02\n" +
+	"\x05saved\x18\x06 \x01(\v2\x12.lantern.log.SavedR\x05saved\"\xb8\x02\n" +
 	"\x06Assign\x12\"\n" +
 	"\x03log\x18\x01 \x01(\v2\x10.lantern.log.LogR\x03log\x12\x17\n" +
 	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\x12\x18\n" +
@@ -5268,7 +5287,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04kept\x18\x06 \x01(\v2\x15.lantern.cluster.KeptR\x04kept\x12\x1d\n" +
 	"\n" +
 	"refused_us\x18P \x01(\x03R\trefusedUs\x12+\n" +
-	"\x06saving\x18z \x01(\v2\x13.lantern.log.SavingR\x06savingJ\x04\bx\x10y\"\xe4\x01\n" +
+	"\x06saving\x18z \x01(\v2\x13.lantern.log.SavingR\x06saving\x12\x1b\n" +
+	"\bprogress\x18\xc8\x01 \x01(\x04R\bprogressJ\x04\bx\x10y\"\xe4\x01\n" +
 	"\aPrepare\x12\"\n" +
 	"\x03log\x18\x01 \x01(\v2\x10.lantern.log.LogR\x03log\x12\x17\n" +
 	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\x12\x18\n" +

@@ -49,7 +49,8 @@ type Call struct {
 	// By track: whether the app's server has subscribed her, or unsubscribed her.
 	Orders map[uint32]bool `protobuf:"bytes,14,rep,name=orders,proto3" json:"orders,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The feed's position short of any message that the client may lack.
-	Delivered     uint64 `protobuf:"varint,15,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	Delivered     uint64   `protobuf:"varint,15,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	Restart       *Restart `protobuf:"bytes,16,opt,name=restart,proto3" json:"restart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +183,68 @@ func (x *Call) GetDelivered() uint64 {
 	return 0
 }
 
+func (x *Call) GetRestart() *Restart {
+	if x != nil {
+		return x.Restart
+	}
+	return nil
+}
+
+// Restart is when the client last restarted the association on which it sends.
+type Restart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The marks in her events through this position are the earlier association's.
+	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// The number of her last packet that the room then had. The next may have been lost with that association.
+	Sequence      uint32 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restart) Reset() {
+	*x = Restart{}
+	mi := &file_livekitpb_call_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restart) ProtoMessage() {}
+
+func (x *Restart) ProtoReflect() protoreflect.Message {
+	mi := &file_livekitpb_call_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restart.ProtoReflect.Descriptor instead.
+func (*Restart) Descriptor() ([]byte, []int) {
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Restart) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Restart) GetSequence() uint32 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 type PeerConnection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its position is that of the feed, short of any message that the client may lack, and of any note of hers that is still needed.
@@ -200,7 +263,7 @@ type PeerConnection struct {
 
 func (x *PeerConnection) Reset() {
 	*x = PeerConnection{}
-	mi := &file_livekitpb_call_proto_msgTypes[1]
+	mi := &file_livekitpb_call_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -212,7 +275,7 @@ func (x *PeerConnection) String() string {
 func (*PeerConnection) ProtoMessage() {}
 
 func (x *PeerConnection) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[1]
+	mi := &file_livekitpb_call_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -225,7 +288,7 @@ func (x *PeerConnection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerConnection.ProtoReflect.Descriptor instead.
 func (*PeerConnection) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{1}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PeerConnection) GetResume() *signalpb.Resume {
@@ -293,7 +356,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_livekitpb_call_proto_msgTypes[2]
+	mi := &file_livekitpb_call_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +368,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[2]
+	mi := &file_livekitpb_call_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -318,7 +381,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{2}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Records) GetWriteKey() []byte {
@@ -376,7 +439,7 @@ type Association struct {
 
 func (x *Association) Reset() {
 	*x = Association{}
-	mi := &file_livekitpb_call_proto_msgTypes[3]
+	mi := &file_livekitpb_call_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +451,7 @@ func (x *Association) String() string {
 func (*Association) ProtoMessage() {}
 
 func (x *Association) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[3]
+	mi := &file_livekitpb_call_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +464,7 @@ func (x *Association) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Association.ProtoReflect.Descriptor instead.
 func (*Association) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{3}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Association) GetOwnTag() uint32 {
@@ -497,14 +560,16 @@ type Publication struct {
 	Ended    bool                   `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`
 	Silenced bool                   `protobuf:"varint,6,opt,name=silenced,proto3" json:"silenced,omitempty"`
 	// The room has had it.
-	Published     bool `protobuf:"varint,7,opt,name=published,proto3" json:"published,omitempty"`
+	Published bool `protobuf:"varint,7,opt,name=published,proto3" json:"published,omitempty"`
+	// It has changed from VP9 to VP8.
+	FellBack      bool `protobuf:"varint,8,opt,name=fell_back,json=fellBack,proto3" json:"fell_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Publication) Reset() {
 	*x = Publication{}
-	mi := &file_livekitpb_call_proto_msgTypes[4]
+	mi := &file_livekitpb_call_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +581,7 @@ func (x *Publication) String() string {
 func (*Publication) ProtoMessage() {}
 
 func (x *Publication) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[4]
+	mi := &file_livekitpb_call_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +594,7 @@ func (x *Publication) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publication.ProtoReflect.Descriptor instead.
 func (*Publication) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{4}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Publication) GetAdd() *AddTrack {
@@ -581,6 +646,13 @@ func (x *Publication) GetPublished() bool {
 	return false
 }
 
+func (x *Publication) GetFellBack() bool {
+	if x != nil {
+		return x.FellBack
+	}
+	return false
+}
+
 // Placement is a slot that the last description has given a track.
 type Placement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -594,7 +666,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_livekitpb_call_proto_msgTypes[5]
+	mi := &file_livekitpb_call_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +678,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[5]
+	mi := &file_livekitpb_call_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +691,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{5}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Placement) GetSlot() uint32 {
@@ -666,7 +738,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_livekitpb_call_proto_msgTypes[6]
+	mi := &file_livekitpb_call_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +750,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[6]
+	mi := &file_livekitpb_call_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +763,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{6}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Handover) GetAsker() uint64 {
@@ -733,7 +805,7 @@ type Association_Channel struct {
 
 func (x *Association_Channel) Reset() {
 	*x = Association_Channel{}
-	mi := &file_livekitpb_call_proto_msgTypes[8]
+	mi := &file_livekitpb_call_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +817,7 @@ func (x *Association_Channel) String() string {
 func (*Association_Channel) ProtoMessage() {}
 
 func (x *Association_Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[8]
+	mi := &file_livekitpb_call_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +830,7 @@ func (x *Association_Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Association_Channel.ProtoReflect.Descriptor instead.
 func (*Association_Channel) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{3, 0}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *Association_Channel) GetStream() uint32 {
@@ -796,7 +868,7 @@ type Association_Chunk struct {
 
 func (x *Association_Chunk) Reset() {
 	*x = Association_Chunk{}
-	mi := &file_livekitpb_call_proto_msgTypes[9]
+	mi := &file_livekitpb_call_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +880,7 @@ func (x *Association_Chunk) String() string {
 func (*Association_Chunk) ProtoMessage() {}
 
 func (x *Association_Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[9]
+	mi := &file_livekitpb_call_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +893,7 @@ func (x *Association_Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Association_Chunk.ProtoReflect.Descriptor instead.
 func (*Association_Chunk) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{3, 1}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{4, 1}
 }
 
 func (x *Association_Chunk) GetTsn() uint32 {
@@ -870,7 +942,7 @@ var File_livekitpb_call_proto protoreflect.FileDescriptor
 
 const file_livekitpb_call_proto_rawDesc = "" +
 	"\n" +
-	"\x14livekitpb/call.proto\x12\x0flantern.livekit\x1a\x13livekitpb/rtc.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\x91\x05\n" +
+	"\x14livekitpb/call.proto\x12\x0flantern.livekit\x1a\x13livekitpb/rtc.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xc5\x05\n" +
 	"\x04Call\x12A\n" +
 	"\vconnections\x18\x01 \x03(\v2\x1f.lantern.livekit.PeerConnectionR\vconnections\x12\x1c\n" +
 	"\tcommitted\x18\x03 \x01(\rR\tcommitted\x12@\n" +
@@ -890,10 +962,14 @@ const file_livekitpb_call_proto_rawDesc = "" +
 	"restricted\x125\n" +
 	"\baudience\x18\r \x01(\v2\x19.lantern.livekit.AudienceR\baudience\x129\n" +
 	"\x06orders\x18\x0e \x03(\v2!.lantern.livekit.Call.OrdersEntryR\x06orders\x12\x1c\n" +
-	"\tdelivered\x18\x0f \x01(\x04R\tdelivered\x1a9\n" +
+	"\tdelivered\x18\x0f \x01(\x04R\tdelivered\x122\n" +
+	"\arestart\x18\x10 \x01(\v2\x18.lantern.livekit.RestartR\arestart\x1a9\n" +
 	"\vOrdersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\x02\x10\x03\"\xb9\x02\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\x02\x10\x03\"A\n" +
+	"\aRestart\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\rR\bsequence\"\xb9\x02\n" +
 	"\x0ePeerConnection\x12.\n" +
 	"\x06resume\x18\x01 \x01(\v2\x16.lantern.signal.ResumeR\x06resume\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12-\n" +
@@ -931,7 +1007,7 @@ const file_livekitpb_call_proto_rawDesc = "" +
 	"\x06stream\x18\x03 \x01(\rR\x06stream\x12\x10\n" +
 	"\x03ssn\x18\x04 \x01(\rR\x03ssn\x12\x1a\n" +
 	"\bprotocol\x18\x05 \x01(\rR\bprotocol\x12\x12\n" +
-	"\x04data\x18\x06 \x01(\fR\x04data\"\xca\x01\n" +
+	"\x04data\x18\x06 \x01(\fR\x04data\"\xe7\x01\n" +
 	"\vPublication\x12+\n" +
 	"\x03add\x18\x01 \x01(\v2\x19.lantern.livekit.AddTrackR\x03add\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12\x10\n" +
@@ -939,7 +1015,8 @@ const file_livekitpb_call_proto_rawDesc = "" +
 	"\x05muted\x18\x04 \x01(\bR\x05muted\x12\x14\n" +
 	"\x05ended\x18\x05 \x01(\bR\x05ended\x12\x1a\n" +
 	"\bsilenced\x18\x06 \x01(\bR\bsilenced\x12\x1c\n" +
-	"\tpublished\x18\a \x01(\bR\tpublished\"[\n" +
+	"\tpublished\x18\a \x01(\bR\tpublished\x12\x1b\n" +
+	"\tfell_back\x18\b \x01(\bR\bfellBack\"[\n" +
 	"\tPlacement\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x14\n" +
 	"\x05track\x18\x02 \x01(\rR\x05track\x12\x12\n" +
@@ -963,45 +1040,47 @@ func file_livekitpb_call_proto_rawDescGZIP() []byte {
 	return file_livekitpb_call_proto_rawDescData
 }
 
-var file_livekitpb_call_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_livekitpb_call_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_livekitpb_call_proto_goTypes = []any{
 	(*Call)(nil),                // 0: lantern.livekit.Call
-	(*PeerConnection)(nil),      // 1: lantern.livekit.PeerConnection
-	(*Records)(nil),             // 2: lantern.livekit.Records
-	(*Association)(nil),         // 3: lantern.livekit.Association
-	(*Publication)(nil),         // 4: lantern.livekit.Publication
-	(*Placement)(nil),           // 5: lantern.livekit.Placement
-	(*Handover)(nil),            // 6: lantern.livekit.Handover
-	nil,                         // 7: lantern.livekit.Call.OrdersEntry
-	(*Association_Channel)(nil), // 8: lantern.livekit.Association.Channel
-	(*Association_Chunk)(nil),   // 9: lantern.livekit.Association.Chunk
-	(*Audience)(nil),            // 10: lantern.livekit.Audience
-	(*signalpb.Resume)(nil),     // 11: lantern.signal.Resume
-	(*AddTrack)(nil),            // 12: lantern.livekit.AddTrack
-	(*signalpb.Recalled)(nil),   // 13: lantern.signal.Recalled
-	(*UpdateSelf)(nil),          // 14: lantern.livekit.UpdateSelf
+	(*Restart)(nil),             // 1: lantern.livekit.Restart
+	(*PeerConnection)(nil),      // 2: lantern.livekit.PeerConnection
+	(*Records)(nil),             // 3: lantern.livekit.Records
+	(*Association)(nil),         // 4: lantern.livekit.Association
+	(*Publication)(nil),         // 5: lantern.livekit.Publication
+	(*Placement)(nil),           // 6: lantern.livekit.Placement
+	(*Handover)(nil),            // 7: lantern.livekit.Handover
+	nil,                         // 8: lantern.livekit.Call.OrdersEntry
+	(*Association_Channel)(nil), // 9: lantern.livekit.Association.Channel
+	(*Association_Chunk)(nil),   // 10: lantern.livekit.Association.Chunk
+	(*Audience)(nil),            // 11: lantern.livekit.Audience
+	(*signalpb.Resume)(nil),     // 12: lantern.signal.Resume
+	(*AddTrack)(nil),            // 13: lantern.livekit.AddTrack
+	(*signalpb.Recalled)(nil),   // 14: lantern.signal.Recalled
+	(*UpdateSelf)(nil),          // 15: lantern.livekit.UpdateSelf
 }
 var file_livekitpb_call_proto_depIdxs = []int32{
-	1,  // 0: lantern.livekit.Call.connections:type_name -> lantern.livekit.PeerConnection
-	4,  // 1: lantern.livekit.Call.publications:type_name -> lantern.livekit.Publication
-	5,  // 2: lantern.livekit.Call.placements:type_name -> lantern.livekit.Placement
-	10, // 3: lantern.livekit.Call.audience:type_name -> lantern.livekit.Audience
-	7,  // 4: lantern.livekit.Call.orders:type_name -> lantern.livekit.Call.OrdersEntry
-	11, // 5: lantern.livekit.PeerConnection.resume:type_name -> lantern.signal.Resume
-	2,  // 6: lantern.livekit.PeerConnection.records:type_name -> lantern.livekit.Records
-	3,  // 7: lantern.livekit.PeerConnection.association:type_name -> lantern.livekit.Association
-	8,  // 8: lantern.livekit.Association.channels:type_name -> lantern.livekit.Association.Channel
-	9,  // 9: lantern.livekit.Association.outgoing:type_name -> lantern.livekit.Association.Chunk
-	9,  // 10: lantern.livekit.Association.incoming:type_name -> lantern.livekit.Association.Chunk
-	12, // 11: lantern.livekit.Publication.add:type_name -> lantern.livekit.AddTrack
-	0,  // 12: lantern.livekit.Handover.call:type_name -> lantern.livekit.Call
-	13, // 13: lantern.livekit.Handover.sessions:type_name -> lantern.signal.Recalled
-	14, // 14: lantern.livekit.Handover.updates:type_name -> lantern.livekit.UpdateSelf
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	2,  // 0: lantern.livekit.Call.connections:type_name -> lantern.livekit.PeerConnection
+	5,  // 1: lantern.livekit.Call.publications:type_name -> lantern.livekit.Publication
+	6,  // 2: lantern.livekit.Call.placements:type_name -> lantern.livekit.Placement
+	11, // 3: lantern.livekit.Call.audience:type_name -> lantern.livekit.Audience
+	8,  // 4: lantern.livekit.Call.orders:type_name -> lantern.livekit.Call.OrdersEntry
+	1,  // 5: lantern.livekit.Call.restart:type_name -> lantern.livekit.Restart
+	12, // 6: lantern.livekit.PeerConnection.resume:type_name -> lantern.signal.Resume
+	3,  // 7: lantern.livekit.PeerConnection.records:type_name -> lantern.livekit.Records
+	4,  // 8: lantern.livekit.PeerConnection.association:type_name -> lantern.livekit.Association
+	9,  // 9: lantern.livekit.Association.channels:type_name -> lantern.livekit.Association.Channel
+	10, // 10: lantern.livekit.Association.outgoing:type_name -> lantern.livekit.Association.Chunk
+	10, // 11: lantern.livekit.Association.incoming:type_name -> lantern.livekit.Association.Chunk
+	13, // 12: lantern.livekit.Publication.add:type_name -> lantern.livekit.AddTrack
+	0,  // 13: lantern.livekit.Handover.call:type_name -> lantern.livekit.Call
+	14, // 14: lantern.livekit.Handover.sessions:type_name -> lantern.signal.Recalled
+	15, // 15: lantern.livekit.Handover.updates:type_name -> lantern.livekit.UpdateSelf
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_livekitpb_call_proto_init() }
@@ -1016,7 +1095,7 @@ func file_livekitpb_call_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_livekitpb_call_proto_rawDesc), len(file_livekitpb_call_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1452,8 +1452,10 @@ type Usage struct {
 	FromMs int64 `protobuf:"varint,4,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
 	ToMs   int64 `protobuf:"varint,5,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
 	// In bytes a second, at to_ms.
-	UplinkRate    uint64 `protobuf:"varint,6,opt,name=uplink_rate,json=uplinkRate,proto3" json:"uplink_rate,omitempty"`
-	DownlinkRate  uint64 `protobuf:"varint,7,opt,name=downlink_rate,json=downlinkRate,proto3" json:"downlink_rate,omitempty"`
+	UplinkRate   uint64 `protobuf:"varint,6,opt,name=uplink_rate,json=uplinkRate,proto3" json:"uplink_rate,omitempty"`
+	DownlinkRate uint64 `protobuf:"varint,7,opt,name=downlink_rate,json=downlinkRate,proto3" json:"downlink_rate,omitempty"`
+	// It covers the whole session, and takes the place of all earlier counts and estimates.
+	Replaces      bool `protobuf:"varint,8,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1535,6 +1537,13 @@ func (x *Usage) GetDownlinkRate() uint64 {
 		return x.DownlinkRate
 	}
 	return 0
+}
+
+func (x *Usage) GetReplaces() bool {
+	if x != nil {
+		return x.Replaces
+	}
+	return false
 }
 
 // Scene is what a webhook may need to say about an event, and a later owner could not tell from the event alone.
@@ -3938,7 +3947,10 @@ type State struct {
 	// From version 5, as is the next.
 	Timeline *Timeline `protobuf:"bytes,520,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// How many people are announced for the meeting.
-	ExpectedSize  uint32 `protobuf:"varint,521,opt,name=expected_size,json=expectedSize,proto3" json:"expected_size,omitempty"`
+	ExpectedSize uint32 `protobuf:"varint,521,opt,name=expected_size,json=expectedSize,proto3" json:"expected_size,omitempty"`
+	// The summaries of everybody's sessions, as they were when an owner handed this state back to a store that had lost it.
+	// They are kept only if the next claim begins an era, until the end that follows it. From version 6.
+	LastSummaries []*signalpb.Summary `protobuf:"bytes,710,rep,name=last_summaries,json=lastSummaries,proto3" json:"last_summaries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4328,6 +4340,13 @@ func (x *State) GetExpectedSize() uint32 {
 		return x.ExpectedSize
 	}
 	return 0
+}
+
+func (x *State) GetLastSummaries() []*signalpb.Summary {
+	if x != nil {
+		return x.LastSummaries
+	}
+	return nil
 }
 
 // Tenure says which worker had an epoch.
@@ -5000,6 +5019,9 @@ type Member struct {
 	FeedLost bool `protobuf:"varint,80,opt,name=feed_lost,json=feedLost,proto3" json:"feed_lost,omitempty"`
 	// The position of the last Keys entry whose keys were dropped.
 	KeyedBefore uint64 `protobuf:"varint,81,opt,name=keyed_before,json=keyedBefore,proto3" json:"keyed_before,omitempty"`
+	// Between dropped keys and the next, for a client that keeps its peer connection: the labels of its inbound streams,
+	// and the next transport-wide sequence number. From version 6.
+	Outlasting *Progress `protobuf:"bytes,82,opt,name=outlasting,proto3" json:"outlasting,omitempty"`
 	// As in AddedSlots. From version 5.
 	AddedSlots []signalpb.SlotKind `protobuf:"varint,410,rep,packed,name=added_slots,json=addedSlots,proto3,enum=lantern.signal.SlotKind" json:"added_slots,omitempty"`
 	// As in Moving, if it has been marked. From version 5, as is the next.
@@ -5201,6 +5223,13 @@ func (x *Member) GetKeyedBefore() uint64 {
 	return 0
 }
 
+func (x *Member) GetOutlasting() *Progress {
+	if x != nil {
+		return x.Outlasting
+	}
+	return nil
+}
+
 func (x *Member) GetAddedSlots() []signalpb.SlotKind {
 	if x != nil {
 		return x.AddedSlots
@@ -5387,7 +5416,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"reconnects\x18\x12 \x01(\rR\n" +
 	"reconnects\x12(\n" +
-	"\x05usage\x18\x13 \x01(\v2\x12.lantern.log.UsageR\x05usage\"\xcd\x01\n" +
+	"\x05usage\x18\x13 \x01(\v2\x12.lantern.log.UsageR\x05usage\"\xe9\x01\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06uplink\x18\x01 \x01(\x04R\x06uplink\x12\x1a\n" +
 	"\bdownlink\x18\x02 \x01(\x04R\bdownlink\x12\x1c\n" +
@@ -5396,7 +5425,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x05to_ms\x18\x05 \x01(\x03R\x04toMs\x12\x1f\n" +
 	"\vuplink_rate\x18\x06 \x01(\x04R\n" +
 	"uplinkRate\x12#\n" +
-	"\rdownlink_rate\x18\a \x01(\x04R\fdownlinkRate\"\x9a\x01\n" +
+	"\rdownlink_rate\x18\a \x01(\x04R\fdownlinkRate\x12\x1a\n" +
+	"\breplaces\x18\b \x01(\bR\breplaces\"\x9a\x01\n" +
 	"\x05Scene\x12.\n" +
 	"\x06roster\x18\x01 \x01(\v2\x16.lantern.signal.RosterR\x06roster\x12\x1d\n" +
 	"\n" +
@@ -5624,7 +5654,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"stopped_us\x18# \x01(\x03R\tstoppedUs\x12\x1f\n" +
 	"\vfirst_index\x18$ \x01(\x04R\n" +
 	"firstIndex\x12&\n" +
-	"\x0fclock_offset_us\x18% \x01(\x03R\rclockOffsetUs\"\x93\x11\n" +
+	"\x0fclock_offset_us\x18% \x01(\x03R\rclockOffsetUs\"\xd4\x11\n" +
 	"\x05State\x12:\n" +
 	"\vinvitations\x18\xbc\x05 \x03(\v2\x17.lantern.log.InvitationR\vinvitations\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
@@ -5685,7 +5715,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\vguest_exits\x18\xe7\x01 \x03(\v2\x11.lantern.log.ExitR\n" +
 	"guestExits\x122\n" +
 	"\btimeline\x18\x88\x04 \x01(\v2\x15.lantern.log.TimelineR\btimeline\x12$\n" +
-	"\rexpected_size\x18\x89\x04 \x01(\rR\fexpectedSizeJ\x04\b[\x10\\J\x04\b\\\x10]J\x04\b^\x10_J\x04\b_\x10`J\x04\ba\x10bJ\x04\bc\x10dJ\x04\bd\x10e\"6\n" +
+	"\rexpected_size\x18\x89\x04 \x01(\rR\fexpectedSize\x12?\n" +
+	"\x0elast_summaries\x18\xc6\x05 \x03(\v2\x17.lantern.signal.SummaryR\rlastSummariesJ\x04\b[\x10\\J\x04\b\\\x10]J\x04\b^\x10_J\x04\b_\x10`J\x04\ba\x10bJ\x04\bc\x10dJ\x04\bd\x10e\"6\n" +
 	"\x06Tenure\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\x06R\x06worker\"\xb2\x01\n" +
@@ -5752,8 +5783,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x18\n" +
 	"\n" +
 	"meeting_id\x18n \x01(\x04R\x04life\x12\x19\n" +
-	"\buntil_us\x18F \x01(\x03R\auntilUs\"\xe9\n" +
-	"\n" +
+	"\buntil_us\x18F \x01(\x03R\auntilUs\"\xa0\v\n" +
 	"\x06Member\x12=\n" +
 	"\vrejoined_as\x18\xbc\x05 \x01(\v2\x1b.lantern.signal.ParticipantR\n" +
 	"rejoinedAs\x12=\n" +
@@ -5783,7 +5813,10 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x0fsilenced_before\x184 \x03(\x0e2\x16.lantern.signal.SourceR\x0esilencedBefore\x12%\n" +
 	"\x0erepublished_us\x185 \x01(\x03R\rrepublishedUs\x12\x1b\n" +
 	"\tfeed_lost\x18P \x01(\bR\bfeedLost\x12!\n" +
-	"\fkeyed_before\x18Q \x01(\x04R\vkeyedBefore\x12:\n" +
+	"\fkeyed_before\x18Q \x01(\x04R\vkeyedBefore\x125\n" +
+	"\n" +
+	"outlasting\x18R \x01(\v2\x15.lantern.log.ProgressR\n" +
+	"outlasting\x12:\n" +
 	"\vadded_slots\x18\x9a\x03 \x03(\x0e2\x18.lantern.signal.SlotKindR\n" +
 	"addedSlots\x12!\n" +
 	"\tmoving_to\x18\xb4\x01 \x01(\tH\x00R\bmovingTo\x88\x01\x01\x12 \n" +
@@ -5978,33 +6011,35 @@ var file_logpb_entry_proto_depIdxs = []int32{
 	28,  // 89: lantern.log.State.session_exits:type_name -> lantern.log.Exit
 	28,  // 90: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
 	15,  // 91: lantern.log.State.timeline:type_name -> lantern.log.Timeline
-	65,  // 92: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
-	47,  // 93: lantern.log.DepartedParticipant.admin_attributes:type_name -> lantern.log.DepartedParticipant.AdminAttributesEntry
-	24,  // 94: lantern.log.DepartedParticipant.override:type_name -> lantern.log.Override
-	66,  // 95: lantern.log.DepartedParticipant.silenced:type_name -> lantern.signal.Source
-	54,  // 96: lantern.log.DepartedParticipant.grants:type_name -> lantern.signal.Grants
-	53,  // 97: lantern.log.DepartedParticipant.rejoined_as:type_name -> lantern.signal.Participant
-	48,  // 98: lantern.log.DepartedParticipant.attribute_overrides:type_name -> lantern.log.DepartedParticipant.AttributeOverridesEntry
-	41,  // 99: lantern.log.Removals.removals:type_name -> lantern.log.Removal
-	50,  // 100: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	53,  // 101: lantern.log.Member.rejoined_as:type_name -> lantern.signal.Participant
-	53,  // 102: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	23,  // 103: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	67,  // 104: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	31,  // 105: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	24,  // 106: lantern.log.Member.override:type_name -> lantern.log.Override
-	66,  // 107: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	66,  // 108: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	68,  // 109: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
-	8,   // 110: lantern.log.Member.tally:type_name -> lantern.log.Tally
-	49,  // 111: lantern.log.Member.attribute_overrides:type_name -> lantern.log.Member.AttributeOverridesEntry
-	26,  // 112: lantern.log.DepartedParticipant.AttributeOverridesEntry.value:type_name -> lantern.log.AttributeOverride
-	26,  // 113: lantern.log.Member.AttributeOverridesEntry.value:type_name -> lantern.log.AttributeOverride
-	114, // [114:114] is the sub-list for method output_type
-	114, // [114:114] is the sub-list for method input_type
-	114, // [114:114] is the sub-list for extension type_name
-	114, // [114:114] is the sub-list for extension extendee
-	0,   // [0:114] is the sub-list for field type_name
+	52,  // 92: lantern.log.State.last_summaries:type_name -> lantern.signal.Summary
+	65,  // 93: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
+	47,  // 94: lantern.log.DepartedParticipant.admin_attributes:type_name -> lantern.log.DepartedParticipant.AdminAttributesEntry
+	24,  // 95: lantern.log.DepartedParticipant.override:type_name -> lantern.log.Override
+	66,  // 96: lantern.log.DepartedParticipant.silenced:type_name -> lantern.signal.Source
+	54,  // 97: lantern.log.DepartedParticipant.grants:type_name -> lantern.signal.Grants
+	53,  // 98: lantern.log.DepartedParticipant.rejoined_as:type_name -> lantern.signal.Participant
+	48,  // 99: lantern.log.DepartedParticipant.attribute_overrides:type_name -> lantern.log.DepartedParticipant.AttributeOverridesEntry
+	41,  // 100: lantern.log.Removals.removals:type_name -> lantern.log.Removal
+	50,  // 101: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	53,  // 102: lantern.log.Member.rejoined_as:type_name -> lantern.signal.Participant
+	53,  // 103: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	23,  // 104: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	67,  // 105: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	31,  // 106: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	24,  // 107: lantern.log.Member.override:type_name -> lantern.log.Override
+	66,  // 108: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	66,  // 109: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	31,  // 110: lantern.log.Member.outlasting:type_name -> lantern.log.Progress
+	68,  // 111: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
+	8,   // 112: lantern.log.Member.tally:type_name -> lantern.log.Tally
+	49,  // 113: lantern.log.Member.attribute_overrides:type_name -> lantern.log.Member.AttributeOverridesEntry
+	26,  // 114: lantern.log.DepartedParticipant.AttributeOverridesEntry.value:type_name -> lantern.log.AttributeOverride
+	26,  // 115: lantern.log.Member.AttributeOverridesEntry.value:type_name -> lantern.log.AttributeOverride
+	116, // [116:116] is the sub-list for method output_type
+	116, // [116:116] is the sub-list for method input_type
+	116, // [116:116] is the sub-list for extension type_name
+	116, // [116:116] is the sub-list for extension extendee
+	0,   // [0:116] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }

@@ -1679,7 +1679,9 @@ type Track struct {
 	Viewers *Viewers `protobuf:"bytes,600,opt,name=viewers,proto3" json:"viewers,omitempty"`
 	// VP9 or AV1, best first. The publisher sends one of these in codec's place, on the same SSRCs,
 	// while a Playable names it. Each needs RTX. A packet's payload type tells its codec.
-	BetterCodecs  []Codec `protobuf:"varint,10,rep,packed,name=better_codecs,json=betterCodecs,proto3,enum=lantern.signal.Codec" json:"better_codecs,omitempty"`
+	BetterCodecs []Codec `protobuf:"varint,10,rep,packed,name=better_codecs,json=betterCodecs,proto3,enum=lantern.signal.Codec" json:"better_codecs,omitempty"`
+	// The first layer's stream is the only one. In VP9 it carries the others too, as spatial layers. It needs room version 6.
+	Scalable      bool `protobuf:"varint,11,opt,name=scalable,proto3" json:"scalable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1789,6 +1791,13 @@ func (x *Track) GetBetterCodecs() []Codec {
 		return x.BetterCodecs
 	}
 	return nil
+}
+
+func (x *Track) GetScalable() bool {
+	if x != nil {
+		return x.Scalable
+	}
+	return false
 }
 
 type Viewers struct {
@@ -4405,7 +4414,7 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x11downlink_estimate\x18\n" +
 	" \x01(\rR\x10downlinkEstimate\x12\x16\n" +
 	"\x06paused\x18\v \x03(\rR\x06paused\x12\x12\n" +
-	"\x04path\x18\f \x01(\tR\x04path\"\x9f\x04\n" +
+	"\x04path\x18\f \x01(\tR\x04path\"\xbb\x04\n" +
 	"\x05Track\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\rR\vparticipant\x12.\n" +
@@ -4422,7 +4431,8 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"encryption\x122\n" +
 	"\aviewers\x18\xd8\x04 \x01(\v2\x17.lantern.signal.ViewersR\aviewers\x12:\n" +
 	"\rbetter_codecs\x18\n" +
-	" \x03(\x0e2\x15.lantern.signal.CodecR\fbetterCodecs\x1a=\n" +
+	" \x03(\x0e2\x15.lantern.signal.CodecR\fbetterCodecs\x12\x1a\n" +
+	"\bscalable\x18\v \x01(\bR\bscalable\x1a=\n" +
 	"\x0fAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\")\n" +

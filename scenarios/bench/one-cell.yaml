@@ -4,6 +4,7 @@ name: one-cell
 seed: 11
 duration: 180s
 warm_up_rate: 3000
+plant: true
 cluster: {workers: 30, gateways: 6, store_nodes: 3, loops: 1, cells: true, zones: 3}
 rooms:
   - {name: small, count: 1380, size: {min: 2, max: 12, mean: 5}, cameras: 4, talkers: 1, tiles: 3, media: light, without_media: 93%, layer_switch_every: 3s, churn_every: 900s}

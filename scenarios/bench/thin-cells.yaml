@@ -3,6 +3,7 @@ name: thin-cells
 seed: 11
 duration: 180s
 warm_up_rate: 3000
+plant: true
 cluster: {workers: 60, gateways: 30, store_nodes: 30, loops: 1, cells: true, zones: 3}
 rooms:
   - {name: small, count: 460, size: {min: 2, max: 12, mean: 5}, cameras: 4, talkers: 1, tiles: 3, media: light, without_media: 93%, layer_switch_every: 3s, churn_every: 900s}

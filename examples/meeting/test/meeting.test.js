@@ -18,7 +18,8 @@ function slides() {
     const on = Date.now() % 2000 < 1000;
     volume.gain.value = on ? 0.5 : 0;
     document.body.style.background = on ? "white" : "black";
-    document.body.textContent = Math.floor(Date.now() / 100) % 100;
+    // Chromium locks on to the area that keeps changing. If that shrinks, as from two digits to one, it captures nothing for up to a second.
+    document.body.textContent = String(Math.floor(Date.now() / 100) % 100).padStart(2, "0");
   }, 20);
 }
 
@@ -141,6 +142,10 @@ test("a recorded meeting with a waiting room, a promotion and a shared tab outla
   };
   const offsets = flashes.map(offset).sort((a, b) => a - b);
   console.log(`picture against sound in ${offsets.length} flashes, ms:`, offsets.map((offset) => Math.round(offset * 1000)).join(" "));
+  // Both are due at every even second of the clock, so these tell which of the two is off, and which way.
+  const started = Date.parse((await recording()).started);
+  const lateness = (times) => times.map((at) => Math.round(((started + 1000 * at + 1000) % 2000) - 1000)).join(" ");
+  console.log(`flashes against the clock, ms: ${lateness(flashes)}\ntones against the clock, ms: ${lateness(tones)}`);
   expect(flashes.length).toBeGreaterThan(30);
   expect(offsets[Math.floor(offsets.length * 0.9)]).toBeLessThan(0.125);
 });

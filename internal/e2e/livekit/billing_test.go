@@ -4,6 +4,7 @@ package livekit
 
 import (
 	"encoding/json"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -24,13 +25,10 @@ type bill struct {
 	Down float64 `json:"downlinkBytes,string"`
 }
 
-// differs allows what the manual does for a session of about 20 s: 4 kB, and 3 s of a change of rate, which may be as large as the
-// mean rate while a sender probes. It allows for the handshakes too, which a client counts and a bill does not.
-func differs(billed, counted float64) bool {
-	const handshakes = 6000
-	allowed := 4000 + counted*3/20
-	return billed > counted+allowed || billed < counted-allowed-handshakes
-}
+// handshakeBytes is about what DTLS and SCTP take each way to set a peer connection up. A client counts those, and a bill does not.
+const handshakeBytes = 1500
+
+func differs(billed, counted float64) bool { return math.Abs(billed-counted) > counted/100 }
 
 // Bob has a second peer connection, which the room counts as another participant.
 func TestACustomersPeopleAreBilledForTheirBytesOnceThroughACrash(t *testing.T) {
@@ -68,7 +66,9 @@ func TestACustomersPeopleAreBilledForTheirBytesOnceThroughACrash(t *testing.T) {
 	grants := access.Grants{Room: "acme-1"}
 	ada, bob := s.start(node, s.url(), s.tokenWith(acme, "ada", grants), "ada"), s.start(sdk{"node", 2}, s.url(), s.tokenWith(acme, "bob", grants), "bob")
 	ada.receives("bob")
-	time.Sleep(10 * time.Second)
+	time.Sleep(9 * time.Second)
+	bob.do("watch off") // His downlink falls to a fraction just before the crash.
+	time.Sleep(time.Second)
 	s.check(s.busiest(cluster.Worker, "lantern_worker_participants").Kill())
 	time.Sleep(10 * time.Second)
 	ada.receives("bob")
@@ -83,7 +83,8 @@ func TestACustomersPeopleAreBilledForTheirBytesOnceThroughACrash(t *testing.T) {
 		g.sees(g.do("bytes"), 1, "down")
 		up, _ := strconv.ParseFloat(g.all("up")[0].text, 64)
 		down, _ := strconv.ParseFloat(g.all("down")[0].text, 64)
-		counted[g.identity] = bill{up, down}
+		handshakes := handshakeBytes * map[*guest]float64{ada: 1, bob: 2}[g]
+		counted[g.identity] = bill{up - handshakes, down - handshakes}
 		g.do("leave")
 	}
 	s.await("both leaves", func() bool {

@@ -20,14 +20,15 @@ import (
 	"github.com/lanternwork/lantern/token"
 )
 
+type system struct {
+	name  string
+	start func(trial) (url string, key token.Key, lose func())
+}
+
 // TestMeasureAgainstLiveKit has two clients of a kind lose the node that serves their room, on LiveKit's own server and on lantern, in turns.
 // It needs livekit-server and redis-server on the PATH.
 func TestMeasureAgainstLiveKit(t *testing.T) {
 	measuring(t)
-	type system struct {
-		name  string
-		start func(trial) (url string, key token.Key, lose func())
-	}
 	systems := []system{
 		{"livekit killed", liveKit(syscall.SIGKILL)},
 		{"worker killed", lantern(kill, cluster.Worker)},

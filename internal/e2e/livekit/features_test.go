@@ -118,7 +118,7 @@ func TestAViewerChoosesWhatSheIsSent(t *testing.T) {
 	ada.sees(ada.do("show", "on"), settled, "picture bob")
 	ada.sees(time.Time{}, 1, "quality bob excellent")
 
-	for preferred, carried := range map[string]signalpb.Codec{"h264": signalpb.Codec_CODEC_H264, "vp9": signalpb.Codec_CODEC_VP8} {
+	for preferred, carried := range map[string]signalpb.Codec{"h264": signalpb.Codec_CODEC_H264, "av1": signalpb.Codec_CODEC_VP8} {
 		ada.sees(bob.do("camera", "off"), 1, "unsubscribed bob video")
 		ada.sees(bob.do("camera", preferred), settled, "picture bob")
 		if tracks := s.host.Roster().Tracks; tracks[len(tracks)-1].Codec != carried {

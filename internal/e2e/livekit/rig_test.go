@@ -100,6 +100,8 @@ type host struct {
 	*client.Client
 	// names has the identity behind each participant's and each track's id.
 	names sync.Map
+	// codecs has that of each identity's last picture.
+	codecs sync.Map
 	// slots has one for each identity and source, so that somebody who joins again and again displaces nobody.
 	slots map[string]int
 	// missing counts the packets that have not come, below the highest index of each track.
@@ -122,6 +124,9 @@ func (s *studio) enter(identity string, grants token.Grants) *host {
 		},
 		OnFrame: func(f *client.Frame) {
 			h.say(map[bool]string{true: "sound", false: "picture"}[f.Codec == signalpb.Codec_CODEC_OPUS], f.Track)
+			if name, _ := h.names.Load(f.Track); f.Video {
+				h.codecs.Store(name, f.Codec)
+			}
 		},
 	})
 	t.check(err)
@@ -135,6 +140,11 @@ const hostSlots = 16
 func (h *host) say(what string, id uint32, more ...string) {
 	name, _ := h.names.Load(id)
 	h.note(time.Now(), strings.Join(append([]string{what, fmt.Sprint(name)}, more...), " "))
+}
+
+func (h *host) codecOf(identity string) any {
+	codec, _ := h.codecs.Load(identity)
+	return codec
 }
 
 func (h *host) follow(e *signalpb.Event) {

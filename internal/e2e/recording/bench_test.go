@@ -42,25 +42,43 @@ func BenchmarkRecording(b *testing.B) {
 }
 
 // BenchmarkNinePeople records each layout at 720p, of cameras that send three layers, and of those that send only the largest.
+// FILM may name a film of 720p, whose first second they show in place of a test picture.
 func BenchmarkNinePeople(b *testing.B) {
 	layers := []client.Layer{{Width: 320, Height: 180, Bitrate: 150_000}, {Width: 640, Height: 360, Bitrate: 500_000}, {Width: 1280, Height: 720, Bitrate: 1_500_000}}
-	for _, sent := range [][]client.Layer{layers, layers[2:]} {
-		b.Run(fmt.Sprint(len(sent), " layers"), func(b *testing.B) {
-			m := newMeeting(b, cluster.Config{Recorders: 1}, nil)
-			var clips [][][]byte
-			for _, l := range sent {
-				clips = append(clips, clip(b, fmt.Sprintf("testsrc2=1280x720:30,scale=%d:%d -c:v libvpx -auto-alt-ref 0 -b:v %d", l.Width, l.Height, l.Bitrate)))
-			}
-			for i, name := range []string{"Ada Lovelace", "李雷", "محمد الخوارزمي", "שרה כהן", "प्रिया शर्मा", "Анна Ёлкина", "สมชาย ใจดี", `{\b1}100% \N'x';`, "김민준 さくら"} {
-				p := m.enter(name)
-				p.quiet.Store(i > 0)
-				p.hum(adaPitch)
-				p.play(client.TrackConfig{Source: signalpb.Source_SOURCE_CAMERA, Layers: sent}, clips...)
-			}
-			for _, layout := range []string{"grid", "speaker"} {
-				m.measure(&adminpb.StartRecording{Format: "mp4", Layout: layout})
-			}
-		})
+	for _, codec := range []string{"vp8", "vp9"} {
+		for _, sent := range [][]client.Layer{layers, layers[2:]} {
+			b.Run(fmt.Sprint(codec, " in ", len(sent), " layers"), func(b *testing.B) { recordNine(b, codec == "vp9", sent) })
+		}
+	}
+}
+
+func recordNine(b *testing.B, vp9 bool, sent []client.Layer) {
+	m, camera := newMeeting(b, cluster.Config{Recorders: 1}, nil), client.TrackConfig{Source: signalpb.Source_SOURCE_CAMERA, Layers: sent}
+	source, encoder, share := "testsrc2=1280x720:30", "libvpx -auto-alt-ref 0", 1.0
+	if film := os.Getenv("FILM"); film != "" {
+		source = "movie=" + film
+	}
+	if vp9 {
+		encoder, share, camera.OnCodec = "libvpx-vp9 -deadline realtime -cpu-used 7 -lag-in-frames 0", 0.7, func(signalpb.Codec) {}
+	}
+	var clips [][][]byte
+	for _, l := range sent {
+		kbit := share * float64(l.Bitrate) / 1000
+		args := fmt.Sprintf("%s,scale=%d:%d -c:v %s -b:v %.0fk", source, l.Width, l.Height, encoder, kbit)
+		if len(sent) > 1 {
+			args += fmt.Sprintf(" -minrate %.0fk -maxrate %.0fk -error-resilient 1", kbit, kbit)
+			args += fmt.Sprintf(" -ts-parameters ts_number_layers=3:ts_layering_mode=3:ts_target_bitrate=%.0f,%.0f,%.0f", 0.5*kbit, 0.7*kbit, kbit)
+		}
+		clips = append(clips, clip(b, args))
+	}
+	for i, name := range []string{"Ada Lovelace", "李雷", "محمد الخوارزمي", "שרה כהן", "प्रिया शर्मा", "Анна Ёлкина", "สมชาย ใจดี", `{\b1}100% \N'x';`, "김민준 さくら"} {
+		p := m.enter(name)
+		p.quiet.Store(i > 0)
+		p.hum(adaPitch)
+		p.play(camera, clips...)
+	}
+	for _, layout := range []string{"grid", "speaker"} {
+		m.measure(&adminpb.StartRecording{Format: "mp4", Layout: layout})
 	}
 }
 
@@ -143,7 +161,6 @@ func BenchmarkAStreamThroughKills(b *testing.B) {
 	id := m.start(&adminpb.StartRecording{Url: url, Height: 360})
 	m.awaitState("active", id)
 	m.addRecorder()
-	connections := func() int { return strings.Count(contents(b, server.folder)["log"], "is publishing") }
 	watch := func(unit string) {
 		film := filepath.Join(b.TempDir(), "film.flv")
 		run(b, "ffmpeg", "-i", url, "-t", "6", "-c", "copy", film)
@@ -157,13 +174,13 @@ func BenchmarkAStreamThroughKills(b *testing.B) {
 	owner := m.cluster.Process(m.host.Session().Worker)
 	time.AfterFunc(3*time.Second, func() { _ = owner.Kill() }) // The check below shows whether it has died.
 	watch("ms-silent-at-worker-kill")
-	if m.host.Session().Worker == owner.Name || connections() != 1 {
-		b.Errorf("the room is on %s, and the stream has had %d connections", m.host.Session().Worker, connections())
+	if m.host.Session().Worker == owner.Name || server.streams() != 1 {
+		b.Errorf("the room is on %s, and the stream has had %d connections", m.host.Session().Worker, server.streams())
 	}
 
 	killed := time.Now()
 	check(b, m.cluster.Process("rec1").Kill())
-	await(b, "the next recorder's connection", func() bool { return connections() == 2 })
+	await(b, "the next recorder's connection", func() bool { return server.streams() == 2 })
 	b.ReportMetric(float64(time.Since(killed).Milliseconds()), "ms-to-next-recorder")
 	watch("ms-silent-afterwards")
 	m.awaitState("active", id)

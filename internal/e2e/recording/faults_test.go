@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/gateway/admin"
 	"github.com/lanternwork/lantern/internal/recorder/parts"
@@ -108,7 +109,7 @@ func TestARecordingIsFinishedThoughItsMeetingItsWorkerAndItsRecorderAreGone(t *t
 	forEachStorage(t, func(t *testing.T, b *bucket) {
 		// The first ffmpeg that is to make an MP4 file waits for its recorder's death.
 		mark := filepath.Join(t.TempDir(), "finishing")
-		slow := write(t, "ffmpeg", fmt.Sprintf("#!/bin/sh\ncase \"$*\" in *mp4*) mkdir %s && while echo >&2; do sleep 0.1; done;; esac\nexec ffmpeg \"$@\"\n", mark))
+		slow := clustertest.Script(t, t.TempDir(), "ffmpeg", fmt.Sprintf("#!/bin/sh\ncase \"$*\" in *mp4*) mkdir %s && while echo >&2; do sleep 0.1; done;; esac\nexec ffmpeg \"$@\"\n", mark))
 		m := newMeeting(t, cluster.Config{Workers: 2, Recorders: 1}, b, "--ffmpeg", slow)
 		m.converse()
 		id, owner := m.record("mp4")[0], m.host.Session().Worker

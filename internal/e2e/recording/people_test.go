@@ -83,7 +83,8 @@ func (p *person) show(source signalpb.Source, colour, size string, h264 bool) *c
 	return p.play(client.TrackConfig{Source: source, H264: h264}, frames)
 }
 
-// play takes the frames of each layer.
+// play takes the frames of each layer. Simulcast has three temporal layers, as from a browser.
+// The frames are of VP9 if the track follows codecs, and nobody may then rule that out.
 func (p *person) play(cfg client.TrackConfig, layers ...[][]byte) *client.Track {
 	track, published := p.Publish(cfg)
 	check(p, published.Wait(p.deadline()))
@@ -93,7 +94,11 @@ func (p *person) play(cfg client.TrackConfig, layers ...[][]byte) *client.Track 
 			at := time.Duration(n) * time.Second / time.Duration(rate)
 			time.Sleep(time.Until(origin.Add(at)))
 			for layer, frames := range layers {
-				_ = track.Write(client.Sample{Data: frames[n%rate], Layer: layer, Time: at, Level: map[bool]uint8{false: 20, true: 90}[p.quiet.Load()]})
+				sample := client.Sample{Data: frames[n%rate], VP9: cfg.OnCodec != nil, Layer: layer, Time: at, Level: map[bool]uint8{false: 20, true: 90}[p.quiet.Load()]}
+				if len(layers) > 1 {
+					sample.Temporal = [...]uint8{0, 2, 1, 2}[n%rate%4]
+				}
+				_ = track.Write(sample)
 			}
 		}
 	}()

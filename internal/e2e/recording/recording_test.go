@@ -40,7 +40,7 @@ func TestEachFormatHoldsThroughAWorkersKillAndDrain(t *testing.T) {
 	}
 }
 
-func TestAStreamOutlastsItsServerAndKeepsItsKeySecret(t *testing.T) {
+func TestAStreamOutlastsItsServerAndItsRecorderAndKeepsItsKeySecret(t *testing.T) {
 	t.Parallel()
 	server, url := newRTMPServer(t)
 	m := newMeeting(t, cluster.Config{Recorders: 1}, nil)
@@ -51,19 +51,27 @@ func TestAStreamOutlastsItsServerAndKeepsItsKeySecret(t *testing.T) {
 	m.awaitState("interrupted", id)
 	server.start()
 	m.awaitState("active", id)
-	await(t, "MediaMTX to offer the stream", func() bool { return strings.Contains(contents(t, server.folder)["log"], "is publishing") })
-	film := filepath.Join(t.TempDir(), "film.flv")
-	run(t, "ffmpeg", "-i", url, "-t", "5", "-c", "copy", film)
-	sounds := listen(t, film)
-	checkInStep(t, "the stream", look(t, film), sounds(beepPitch+adaPitch), 2*time.Second)
-	if lasts(sounds(bobPitch), true) < 4*time.Second {
-		t.Error("the stream lacks the quiet voice")
+	watch := func(connection int) {
+		await(t, "MediaMTX to offer the stream", func() bool { return server.streams() >= connection })
+		film := filepath.Join(t.TempDir(), "film.flv")
+		run(t, "ffmpeg", "-i", url, "-t", "5", "-c", "copy", film)
+		sounds, name := listen(t, film), fmt.Sprint("the stream's connection ", connection)
+		checkInStep(t, name, look(t, film), sounds(beepPitch+adaPitch), 2*time.Second)
+		if lasts(sounds(bobPitch), true) < 4*time.Second {
+			t.Errorf("%s lacks the quiet voice", name)
+		}
 	}
-	m.stop(id)
-	m.awaitEnd(id, "starting active interrupted active finishing finished")
+	watch(1)
 	if r := m.awaitEnd(refused, "starting finishing failed"); !strings.Contains(r.Problem, "rtmp://127.0.0.1:") {
 		t.Errorf("a wrong key gives the problem %q", r.Problem)
 	}
+
+	m.addRecorder()
+	check(t, m.cluster.Process("rec1").Kill())
+	watch(2)
+	m.awaitState("active", id)
+	m.stop(id)
+	m.awaitEnd(id, "starting active interrupted active interrupted active finishing finished")
 
 	var log adminpb.Log
 	check(t, m.call(http.MethodGet, nil, &log, admin.Path("rooms", roomName, "log")))

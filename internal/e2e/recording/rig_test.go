@@ -96,7 +96,7 @@ func check(t testing.TB, err error) {
 
 func write(t testing.TB, name, content string) string {
 	path := filepath.Join(t.TempDir(), name)
-	check(t, os.WriteFile(path, []byte(content), 0o700))
+	check(t, os.WriteFile(path, []byte(content), 0o600))
 	return path
 }
 
@@ -118,7 +118,7 @@ func (m *meeting) deadline() context.Context {
 func (m *meeting) join(identity string, grants token.Grants, received func(*signalpb.ServerMessage), keys ...[]byte) *client.Client {
 	signed, err := m.cluster.Token(token.Claims{Room: roomName, Identity: identity, Grants: grants})
 	check(m, err)
-	c, err := client.New(client.Config{Gateways: m.cluster.Gateways(), Token: signed, H264: true, EncryptionKeys: keys, Trace: client.Trace{Received: received}})
+	c, err := client.New(client.Config{Gateways: m.cluster.Gateways(), Token: signed, H264: true, VP9: true, EncryptionKeys: keys, Trace: client.Trace{Received: received}})
 	check(m, err)
 	m.Cleanup(c.Close)
 	check(m, c.Join(m.deadline()))

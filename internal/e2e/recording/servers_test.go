@@ -130,3 +130,6 @@ func newRTMPServer(t testing.TB) (*server, string) {
 	})
 	return s, "rtmp://" + address + "/live/" + streamKey
 }
+
+// streams counts those that a MediaMTX has offered since it started.
+func (s *server) streams() int { return strings.Count(contents(s, s.folder)["log"], "is publishing") }

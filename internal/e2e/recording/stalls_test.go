@@ -13,12 +13,13 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 )
 
 // watchedFFmpeg returns a program that is ffmpeg, and a function that signals each of its runs so far whose arguments match a pattern.
 func watchedFFmpeg(t *testing.T, pattern string) (program string, signal func(syscall.Signal)) {
 	ids := filepath.Join(t.TempDir(), "ids")
-	program = write(t, "ffmpeg", fmt.Sprintf("#!/bin/sh\ncase \"$*\" in %s) echo $$ >>%s;; esac\nexec ffmpeg \"$@\"\n", pattern, ids))
+	program = clustertest.Script(t, t.TempDir(), "ffmpeg", fmt.Sprintf("#!/bin/sh\ncase \"$*\" in %s) echo $$ >>%s;; esac\nexec ffmpeg \"$@\"\n", pattern, ids))
 	return program, func(s syscall.Signal) {
 		listed, err := os.ReadFile(ids)
 		check(t, err)

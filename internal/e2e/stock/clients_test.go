@@ -39,19 +39,23 @@ func (s *studio) publishWithFFmpeg(identity, options string) *os.Process {
 }
 
 func (s *studio) publishWithFFmpegTo(query, identity, options string) *os.Process {
+	return s.publishWithFFmpegAt(s.gateway(0).URL()+"/v1/whip"+query, identity, options)
+}
+
+func (s *studio) publishWithFFmpegAt(url, identity, options string) *os.Process {
 	const input = "-nostdin -v warning -re -f lavfi -i testsrc2=size=320x180:rate=30 -re -f lavfi -i sine=sample_rate=48000:samples_per_frame=960 "
-	output := []string{"-f", "whip", "-authorization", s.token(identity, publisher), s.gateway(0).URL() + "/v1/whip" + query}
+	output := []string{"-f", "whip", "-authorization", s.token(identity, publisher), url}
 	return s.start(s.installed("ffmpeg", append(strings.Fields(input+options), output...)...))
 }
 
-func (s *studio) publishWithGStreamer(identity string, film ...string) {
+func (s *studio) publishWithGStreamer(identity string, video ...string) {
 	args := []string{"testdata/publish.py", s.gateway(0).URL() + "/v1/whip", s.token(identity, publisher)}
 	// Only Debian's own Python has its GStreamer bindings.
-	s.start(s.cluster.CommandOf("/usr/bin/python3", append(args, film...)...))
+	s.start(s.cluster.CommandOf("/usr/bin/python3", append(args, video...)...))
 }
 
-func (s *studio) publishWithChromium(identity string) {
-	s.chromium().add(job{URL: s.gateway(0).URL() + "/v1/whip", Token: s.token(identity, publisher)})
+func (s *studio) publishWithChromiumTo(query, identity string) {
+	s.chromium().add(job{URL: s.gateway(0).URL() + "/v1/whip" + query, Token: s.token(identity, publisher)})
 }
 
 func (s *studio) playWithChromium(identity, query string) {

@@ -17,7 +17,7 @@ func broadcast(t testing.TB) *studio {
 	s := newStudio(t, cluster.Config{Gateways: 2, Workers: 3, Relays: 2})
 	s.publishWithFFmpeg("ffmpeg", playable)
 	s.publishWithGStreamer("gstreamer")
-	s.publishWithChromium("chromium-whip")
+	s.publishWithChromiumTo("", "chromium-whip")
 	for _, publisher := range []string{"ffmpeg", "gstreamer", "chromium-whip"} {
 		s.watch(publisher)
 	}
@@ -59,9 +59,13 @@ func TestEveryClientsStreamSurvivesEveryFault(t *testing.T) {
 		}
 	}
 
-	// MediaMTX would hide a failure by starting again.
+	s.wantNobodyLeft()
+}
+
+// wantNobodyLeft is needed since MediaMTX would hide a failure by starting again.
+func (s *studio) wantNobodyLeft() {
 	s.left.Range(func(identity, reason any) bool {
-		t.Errorf("%s has left on the way: %v", identity, reason)
+		s.Errorf("%s has left on the way: %v", identity, reason)
 		return true
 	})
 }

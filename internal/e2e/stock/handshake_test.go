@@ -3,10 +3,13 @@
 package stock
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lanternwork/lantern/internal/cluster"
@@ -43,4 +46,40 @@ func TestASessionOutlastsACrashBeforeItsHandshake(t *testing.T) {
 	close(replaced)
 	s.watch("encoder")
 	s.flows("after the crash", settled)
+}
+
+// Chromium begins its handshakes, and ffmpeg waits to be called. Each is stopped before the second, third or last flight.
+func TestSessionsOutlastADrainInTheMidstOfTheirHandshakes(t *testing.T) {
+	t.Parallel()
+	s := newStudio(t, cluster.Config{Workers: 2, Gateways: 1, Relays: 1})
+	opened, flights := make(chan struct{}), []int32{2, 3, 4}
+	var doors []*door
+	awaitDoors := func() {
+		s.await("the handshakes", func() bool { return !slices.ContainsFunc(doors, func(d *door) bool { return !d.reached() }) })
+	}
+	s.publishWithChromiumTo("", "camera")
+	s.watch("camera")
+	s.flows("at first", 1)
+	for _, flight := range flights {
+		d, name := s.addDoor(&door{flight: flight, lose: true, opened: opened}), fmt.Sprint("player", flight)
+		s.expect(name)
+		s.chromium().add(job{Name: name, URL: d.url + "/v1/whep?identity=camera", Token: s.token(name, viewer)})
+		doors = append(doors, d)
+	}
+	awaitDoors()
+	for _, flight := range flights {
+		d := s.addDoor(&door{flight: flight, opened: opened})
+		s.publishWithFFmpegAt(d.url+"/v1/whip", fmt.Sprint("encoder", flight), playable)
+		doors = append(doors, d)
+	}
+	awaitDoors()
+	s.handOff((*cluster.Process).Drain)
+	close(opened)
+	for _, flight := range flights {
+		s.watch(fmt.Sprint("encoder", flight))
+	}
+	// A room has too few talkers for everybody's sound.
+	s.expected = slices.DeleteFunc(s.expected, func(stream string) bool { return strings.Contains(stream, sound("")) })
+	s.flows("after the drain", settled)
+	s.wantNobodyLeft()
 }

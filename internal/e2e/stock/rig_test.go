@@ -49,7 +49,8 @@ func newStudio(t testing.TB, cfg cluster.Config) *studio {
 	tracks := map[uint32]*counts{}
 	var err error
 	s.host, err = client.New(client.Config{
-		Gateways: s.cluster.Gateways(), Token: s.token("host", token.Grants{Publish: true, Subscribe: true, Moderate: true}), VideoSlots: 4, H264: true,
+		Gateways: s.cluster.Gateways(), Token: s.token("host", token.Grants{Publish: true, Subscribe: true, Moderate: true}), VideoSlots: 4,
+		H264: true, VP9: true, AV1: true,
 		OnPacket: func(p *client.Packet) {
 			if tracks[p.Track] == nil {
 				tracks[p.Track] = &counts{first: p.Index}
@@ -139,8 +140,8 @@ func (s *studio) participant(identity string) *signalpb.Participant {
 	return nil
 }
 
-// watch has the host receive a publisher's two tracks. Sound must reach her as any talker's does.
-func (s *studio) watch(identity string) {
+// watch has the host receive a publisher's two tracks, and returns the video's codec. Sound must reach her as any talker's does.
+func (s *studio) watch(identity string) (video signalpb.Codec) {
 	s.Helper()
 	var tracks []*signalpb.Track
 	s.await("the tracks of "+identity, func() bool {
@@ -156,8 +157,9 @@ func (s *studio) watch(identity string) {
 		}
 		s.watched.Store(t.Id, picture(identity))
 		s.do(s.host.Subscribe(s.slots, t.Id, len(t.Layers)-1))
-		s.slots++
+		s.slots, video = s.slots+1, t.Codec
 	}
+	return video
 }
 
 // flows waits until every stream has brought some more frames.

@@ -29,6 +29,14 @@ const (
 	RestorePath      = "/v1/restore"
 )
 
+// isBinary reports whether a path's bodies are protobuf, unless they are errors. JSON would take most of a backup's time.
+func isBinary(path string) bool {
+	path, _, _ = strings.Cut(path, "?")
+	return path == BackupPath || path == RestorePath
+}
+
+const binaryType = "application/x-protobuf"
+
 const (
 	// A part has the removals of logsInPart logs, of which logsAtOnce are read at a time.
 	logsInPart, logsAtOnce = 256, 4

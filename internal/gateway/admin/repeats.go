@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -18,9 +19,6 @@ const (
 	shardDate = "s%d-%d"
 	// A first try that is further ahead than maxSkew, or older than oldestTry, is taken for a mistake.
 	maxSkew, oldestTry = 5 * time.Minute, 365 * 24 * time.Hour
-	// A gateway that has never heard a shard cannot date a try, so it says that it was long ago. No repeat
-	// can then reach into a later meeting. A date of over half that age is taken to be such a one.
-	longAgo = oldestTry - 30*24*time.Hour
 )
 
 // Try places one try of a call among the others that have its idempotency key.
@@ -32,7 +30,7 @@ type Try struct {
 }
 
 // Undated reports that the first try's time is not known.
-func (t *Try) Undated() bool { return time.Since(t.First) > longAgo/2 }
+func (t *Try) Undated() bool { return time.Since(t.First) > room.UndatedAge/2 }
 
 // readTry reads what the caller says of earlier tries, and returns the call's key or "".
 func (c *call) readTry() (key string, err error) {
@@ -95,7 +93,7 @@ func (c *call) firstTried() string {
 	case !c.knowsClock(shard) && c.Header.Get(firstTriedHeader) != "":
 		return c.Header.Get(firstTriedHeader)
 	case !c.knowsClock(shard):
-		return time.Now().Add(-longAgo).UTC().Format(time.RFC3339Nano)
+		return time.Now().Add(-room.UndatedAge).UTC().Format(time.RFC3339Nano)
 	case c.Store.Version(shard) < version.ShardDates:
 		return c.try.First.UTC().Format(time.RFC3339Nano)
 	default:

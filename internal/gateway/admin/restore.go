@@ -21,8 +21,11 @@ import (
 // restore brings back some of a backup's rooms. It is safe to repeat.
 func (c *call) restore() (*adminpb.Restored, error) {
 	var m adminpb.Restore
-	if err := c.decode(&m); err != nil {
+	if err := c.readBody(); err != nil {
 		return nil, err
+	}
+	if err := proto.Unmarshal(c.rawBody, &m); err != nil {
+		return nil, refusal(signalpb.Error_CODE_INVALID, "the body is not what 'lantern restore' sends: %v", err)
 	}
 	offer, removals, err := readRestore(&m)
 	if err != nil {

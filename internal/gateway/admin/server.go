@@ -126,13 +126,18 @@ func serve(c *call, w http.ResponseWriter) {
 	if status == http.StatusUnauthorized {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	}
-	w.Header().Set("Content-Type", "application/json")
-	w.WriteHeader(status)
-	if c.answer == nil {
-		c.answer = JSON(body)
-	} else {
+	contentType := "application/json"
+	switch {
+	case c.answer != nil:
 		defer c.written()
+	case err == nil && isBinary(c.URL.Path):
+		contentType = binaryType
+		c.answer, _ = proto.Marshal(body) // It fails only as JSON would.
+	default:
+		c.answer = JSON(body)
 	}
+	w.Header().Set("Content-Type", contentType)
+	w.WriteHeader(status)
 	_, _ = w.Write(c.answer)
 }
 

@@ -170,6 +170,13 @@ func (d *Delegate) Next(ctx context.Context) (*signalpb.ServerMessage, error) {
 // Ready has a value if a message may have come since Poll last returned none.
 func (d *Delegate) Ready() <-chan struct{} { return d.inbox.filled }
 
+// OnReady has f called whenever a message comes. It runs under the room's lock, so it may only wake somebody.
+func (d *Delegate) OnReady(f func()) {
+	d.inbox.mu.Lock()
+	defer d.inbox.mu.Unlock()
+	d.inbox.ready = f
+}
+
 // Poll is Next, but returns nil where that would wait.
 func (d *Delegate) Poll() (*signalpb.ServerMessage, error) {
 	m, err := d.inbox.take()
@@ -221,17 +228,6 @@ func (d *Delegate) Send(m *signalpb.ClientMessage) { d.session.Send(m) }
 
 // Charge counts a message from the participant's own client against her limits, or returns how long that must wait. Any goroutine may call it.
 func (d *Delegate) Charge(size int) (pause time.Duration) { return d.session.Charge(size) }
-
-// Pace waits until Charge succeeds, or ctx ends.
-func (d *Delegate) Pace(ctx context.Context, size int) {
-	for pause := d.Charge(size); pause > 0; pause = d.Charge(size) {
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-			return
-		}
-	}
-}
 
 // Route returns the newest one.
 func (d *Delegate) Route() *signalpb.Route { return d.route }

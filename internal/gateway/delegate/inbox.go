@@ -23,6 +23,8 @@ type inbox struct {
 	unread []unread
 	bytes  int
 	ended  bool
+	// ready is nil, or is called whenever filled is.
+	ready func()
 }
 
 type unread struct {
@@ -42,7 +44,15 @@ func (in *inbox) add(size int, decode func() (*signalpb.ServerMessage, error)) {
 	if !in.ended {
 		in.unread, in.bytes = append(in.unread, unread{size, decode}), in.bytes+size
 	}
+	in.signal()
+}
+
+// signal needs the lock.
+func (in *inbox) signal() {
 	actor.Signal(in.filled)
+	if in.ready != nil {
+		in.ready()
+	}
 }
 
 // take returns nil if no message waits.
@@ -99,7 +109,7 @@ func (in *inbox) End(last *signalpb.ServerMessage) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.ended = true
-	actor.Signal(in.filled)
+	in.signal()
 }
 
 func (in *inbox) Offer(encoded []byte)             { in.Queue(encoded, nil) }

@@ -23,6 +23,14 @@ const (
 	maxLinger  = 150 * time.Millisecond
 )
 
+// Nobody waits to hear that somebody has joined, or how the others' connections fare. Such news lingers far
+// longer, and in smaller rooms, so that it mostly leaves with the newcomer's tracks or with other newcomers.
+const (
+	smallCrowd    = 8
+	idleNewsEach  = 10 * time.Millisecond
+	maxIdleLinger = 400 * time.Millisecond
+)
+
 // guestListKey lets a list of guests replace one that has not left yet. The other keys are tracks' ids.
 const guestListKey = math.MaxUint32
 
@@ -94,10 +102,10 @@ func (r *Room) recipients(m *clusterpb.FromWorker) iter.Seq[*Session] {
 // deliver adds an event to feeds, and counts the positions since each one's last.
 func (r *Room) deliver(now time.Time, m *clusterpb.FromWorker, d *clusterpb.Delivery) {
 	var event signalpb.Event
-	lingers := len(d.GetEvent()) > 0 && r.linger(now, m)
-	if lingers {
+	if len(d.GetEvent()) > 0 && audienceOf(m) >= smallCrowd {
 		_ = proto.Unmarshal(d.GetEvent(), &event) // If it has no actor, everybody waits.
 	}
+	lingers := len(d.GetEvent()) > 0 && r.linger(now, m, event.GetJoined() != nil)
 	for s := range r.recipients(m) {
 		if d.GetPosition() <= s.position {
 			continue
@@ -117,13 +125,19 @@ func (r *Room) deliver(now time.Time, m *clusterpb.FromWorker, d *clusterpb.Deli
 	}
 }
 
+func audienceOf(m *clusterpb.FromWorker) int { return max(int(m.GetAudience()), len(m.GetSessions())) }
+
 // linger reports whether a message is for a crowd, and if so sees that a flush will follow.
-func (r *Room) linger(now time.Time, m *clusterpb.FromWorker) bool {
-	size := max(int(m.GetAudience()), len(m.GetSessions()))
-	if size >= crowd && r.flushAt.IsZero() {
-		r.flushAt = now.Add(min(time.Duration(size)*lingerEach, maxLinger))
+func (r *Room) linger(now time.Time, m *clusterpb.FromWorker, idleNews bool) bool {
+	size := audienceOf(m)
+	least, wait := crowd, min(time.Duration(size)*lingerEach, maxLinger)
+	if idleNews {
+		least, wait = smallCrowd, min(time.Duration(size)*idleNewsEach, maxIdleLinger)
 	}
-	return size >= crowd
+	if at := now.Add(wait); size >= least && (r.flushAt.IsZero() || at.Before(r.flushAt)) {
+		r.flushAt = at
+	}
+	return size >= least
 }
 
 // flushSoon has a session flushed by the end of the present call. A crowd's first clients do not wait for its last.
@@ -163,7 +177,8 @@ func (r *Room) flushCrowd() {
 // tell passes a message on. Only an Attached and a Route need anything from the gateway.
 func (r *Room) tell(now time.Time, m *clusterpb.FromWorker, message *signalpb.ServerMessage) {
 	var encoded []byte
-	lingers := (message.GetTalkers() != nil || message.GetQualities() != nil || message.GetLossy() != nil) && r.linger(now, m)
+	idleNews := message.GetQualities() != nil
+	lingers := (idleNews || message.GetTalkers() != nil || message.GetLossy() != nil) && r.linger(now, m, idleNews)
 	for s := range r.recipients(m) {
 		switch kind := message.GetKind().(type) {
 		case *signalpb.ServerMessage_Attached:
@@ -279,14 +294,17 @@ type routeMemory struct {
 	// transport is that of the last Route plus one, or 0 before the first.
 	transport uint64
 	sequence  uint32
-	// ssrcs has the highest that each slot has been given.
+	keyless   bool
+	// ssrcs has the highest that each slot has been given under the present keys.
 	ssrcs []uint32
 }
 
 func (r *routeMemory) note(m *signalpb.Route) {
 	sameTransport := r.transport == 0 || r.transport == m.GetTransport()+1
 	r.transport, r.sequence = m.GetTransport()+1, m.GetTransportSequence()
-	if !sameTransport || len(r.ssrcs) != len(m.GetSsrcs()) {
+	newKeys := r.keyless && m.GetKeyed()
+	r.keyless = !m.GetKeyed()
+	if !sameTransport || newKeys || len(r.ssrcs) != len(m.GetSsrcs()) {
 		r.ssrcs = make([]uint32, len(m.GetSsrcs()))
 	}
 	for slot, ssrc := range m.GetSsrcs() {

@@ -16,6 +16,7 @@ var (
 
 // input cuts a client's bytes into messages and control frames (RFC 6455, section 5).
 type input struct {
+	maxMessage int
 	// unparsed is the caller's buffer while borrowed is set.
 	unparsed []byte
 	borrowed bool
@@ -132,7 +133,7 @@ func (in *input) objection(header ws.Header) error {
 		return nil
 	case header.OpCode == ws.OpText:
 		return ErrText
-	case in.rejected || header.Length > int64(MaxMessage-len(in.fragments)):
+	case in.rejected || header.Length > int64(in.maxMessage-len(in.fragments)):
 		return ErrTooLarge
 	}
 	return nil

@@ -51,10 +51,12 @@ func (i *item) encodedSize() int {
 
 // output is what a socket has yet to send.
 type output struct {
-	queue   []item
-	backlog int
+	queue               []item
+	backlog, maxBacklog int
 	// pongs answer Ping frames, and leave ahead of the queue.
 	pongs [][]byte
+	// pinged is to be called at the answer to the last Ping frame, or is nil.
+	pinged func()
 	// part and then rest are what remains of a frame that has begun to leave.
 	part []byte
 	rest [][]byte
@@ -71,7 +73,7 @@ type output struct {
 
 // admit reports whether more may be queued, and cuts off a client that is too far behind.
 func (o *output) admit() bool {
-	if o.phase == open && len(o.queue) > 0 && o.backlog-o.queue[0].size() > maxBacklog {
+	if o.phase == open && len(o.queue) > 0 && o.backlog-o.queue[0].size() > o.maxBacklog {
 		o.lagged = true
 		o.abandon()
 	}

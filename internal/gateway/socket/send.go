@@ -36,6 +36,27 @@ func (s *Socket) pong(payload []byte) {
 	}
 }
 
+// Ping sends a Ping frame. The next Pong frame has answered called, which must not block.
+func (s *Socket) Ping(answered func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if o := &s.output; o.admit() {
+		o.pinged = answered
+		o.push(item{op: ws.OpPing})
+		s.flushLocked(tick.Prompt)
+	}
+}
+
+func (s *Socket) takePong() {
+	s.mu.Lock()
+	answered := s.output.pinged
+	s.output.pinged = nil
+	s.mu.Unlock()
+	if answered != nil {
+		answered()
+	}
+}
+
 // Replace is Queue for a message that supersedes any with the same key, unless that is 0.
 func (s *Socket) Replace(key uint32, encoded []byte) {
 	s.mu.Lock()

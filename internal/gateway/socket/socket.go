@@ -90,12 +90,17 @@ func Accept(w http.ResponseWriter, r *http.Request) (*Socket, error) {
 }
 
 func newSocket(conn net.Conn, early []byte) *Socket {
-	s := &Socket{conn: conn, input: input{unparsed: early}}
+	s := &Socket{conn: conn, input: input{maxMessage: MaxMessage, unparsed: early}, output: output{maxBacklog: maxBacklog}}
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
 	s.stream = conn.(tick.Stream)
 	return s
+}
+
+// SetLimits replaces MaxMessage, and the bytes by which a client may fall behind. It comes before all other calls.
+func (s *Socket) SetLimits(message, backlog int) {
+	s.input.maxMessage, s.output.maxBacklog = message, backlog
 }
 
 // Start begins the calls to a handler.
@@ -191,6 +196,8 @@ func (s *Socket) parse(more []byte) {
 			s.hangUp(payload[:min(len(payload), 2)]) // The answer repeats the status.
 		case op == ws.OpPing:
 			s.pong(slices.Clone(payload))
+		case op == ws.OpPong:
+			s.takePong()
 		case op == ws.OpBinary:
 			s.deliver(payload)
 		}

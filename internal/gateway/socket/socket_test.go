@@ -496,3 +496,16 @@ func TestAMessageThatIsPutOffHoldsBackTheRestButNoOutput(t *testing.T) {
 		expect(t, "afterwards it heard", w.heard, "a", "b", "c")
 	})
 }
+
+func TestAPingIsAnsweredOnce(t *testing.T) {
+	w, answers := newWire(), 0
+	w.socket.Ping(func() { answers++ })
+	w.settle()
+	if frames := w.frames(t); len(frames) != 1 || frames[0].Header.OpCode != ws.OpPing || answers != 0 {
+		t.Fatalf("it has sent %v, and had %d answers", frames, answers)
+	}
+	w.feed(slices.Repeat(frame(ws.OpPong, true, ""), 2), 1)
+	if answers != 1 {
+		t.Errorf("it has had %d answers", answers)
+	}
+}

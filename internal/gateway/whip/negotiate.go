@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/lanternwork/lantern/internal/enum"
+	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/sdp"
@@ -16,10 +17,15 @@ import (
 	"github.com/lanternwork/lantern/token"
 )
 
+var anyCodec = slices.Concat(sdp.Codecs(), codec.Better)
+
 // The values of the URL's parameters. That of "" is the default.
 var (
 	codecChoices = map[string][]signalpb.Codec{
-		"":     sdp.Codecs(),
+		"":     nil,
+		"any":  anyCodec,
+		"vp9":  {signalpb.Codec_CODEC_OPUS, signalpb.Codec_CODEC_VP9},
+		"av1":  {signalpb.Codec_CODEC_OPUS, signalpb.Codec_CODEC_AV1},
 		"vp8":  {signalpb.Codec_CODEC_OPUS, signalpb.Codec_CODEC_VP8},
 		"h264": {signalpb.Codec_CODEC_OPUS, signalpb.Codec_CODEC_H264},
 	}
@@ -33,7 +39,8 @@ var (
 )
 
 // ingest negotiates WHIP. The room has the last word on grants, since it knows what has been changed.
-func ingest(offer *sdp.Offer, grants token.Grants, query url.Values) ([]*signalpb.Track, error) {
+func ingest(offer *sdp.Offer, grants token.Grants, r *http.Request) ([]*signalpb.Track, error) {
+	query := r.URL.Query()
 	sections, codecs, err := pick(offer, query, "source", "sends", func(s *sdp.Section) bool { return s.Sends })
 	if err != nil {
 		return nil, err
@@ -47,7 +54,7 @@ func ingest(offer *sdp.Offer, grants token.Grants, query url.Values) ([]*signalp
 		if !room.MayPublish(grants.Proto(), sources[s.Kind]) {
 			return nil, refuse(http.StatusForbidden, "the token does not allow publishing from a %s", enum.Word(sources[s.Kind]))
 		}
-		track, err := s.Publish(sources[s.Kind], codecs)
+		track, err := s.Publish(sources[s.Kind], orDefault(codecs, s))
 		if err != nil {
 			return nil, refuse(http.StatusUnprocessableEntity, "%v", err)
 		}
@@ -58,7 +65,8 @@ func ingest(offer *sdp.Offer, grants token.Grants, query url.Values) ([]*signalp
 }
 
 // play negotiates WHEP. A named person's sound comes by subscription, and otherwise a talker slot carries whoever is loudest.
-func play(offer *sdp.Offer, grants token.Grants, query url.Values) ([]*signalpb.Track, error) {
+func play(offer *sdp.Offer, grants token.Grants, r *http.Request) ([]*signalpb.Track, error) {
+	query := r.URL.Query()
 	if !grants.Subscribe {
 		return nil, refuse(http.StatusForbidden, "the token lacks the subscribe grant")
 	}
@@ -70,10 +78,14 @@ func play(offer *sdp.Offer, grants token.Grants, query url.Values) ([]*signalpb.
 	if query.Has("identity") && identity == "" || !utf8.ValidString(identity) {
 		return nil, refuse(http.StatusBadRequest, "the identity must be text, and not empty")
 	}
+	// A browser names its page's origin, and follows a track from one codec to another. Other players seldom do.
+	if codecs == nil && r.Header.Get("Origin") != "" {
+		codecs = anyCodec
+	}
 	t := offer.Transport()
 	t.View, t.TalkerSlots = &signalpb.View{Identity: identity}, new(uint32(0))
 	for _, s := range sections {
-		switch err := s.Play(codecs); {
+		switch err := s.Play(orDefault(codecs, s)); {
 		case err != nil:
 			return nil, refuse(http.StatusUnprocessableEntity, "%v", err)
 		case s.Kind == sdp.Video:
@@ -85,6 +97,18 @@ func play(offer *sdp.Offer, grants token.Grants, query url.Values) ([]*signalpb.
 		}
 	}
 	return nil, nil
+}
+
+// orDefault returns the codecs that were chosen for a section. If none were, it gets VP9 or AV1 only if it offers nothing else:
+// not every viewer could see such a publisher, and a player that has them must follow a track's changes of codec.
+func orDefault(chosen []signalpb.Codec, s *sdp.Section) []signalpb.Codec {
+	switch {
+	case chosen != nil:
+		return chosen
+	case s.Offers(sdp.Codecs()):
+		return sdp.Codecs()
+	}
+	return anyCodec
 }
 
 // assignSlots gives a player's sections the SSRCs of the slots that play chose.
@@ -102,7 +126,7 @@ func assignSlots(offer *sdp.Offer, route *signalpb.Route) {
 	}
 }
 
-// pick returns the sections that go the right way, and the codecs that the URL allows. Besides codec and transport, it may have one other parameter.
+// pick returns the sections that go the right way, and any codecs that the URL names. Besides codec and transport, it may have one other parameter.
 func pick(offer *sdp.Offer, query url.Values, parameter, verb string, fits func(*sdp.Section) bool) ([]*sdp.Section, []signalpb.Codec, error) {
 	for name, values := range query {
 		if name != "codec" && name != "transport" && name != parameter || len(values) > 1 {

@@ -16,7 +16,7 @@ func TestASessionsURLOutlastsEveryKeyAndKnowsEachSectionsUsername(t *testing.T) 
 	if err != nil {
 		t.Fatal(err)
 	}
-	offer, err := sdp.ParseOffer(strings.Replace(string(text), "ice-ufrag:96512212", "ice-ufrag:first", 1))
+	offer, err := sdp.ParseOffer(strings.Replace(string(text), "ice-ufrag:96512212", "ice-ufrag:first", 1), sdp.OneCodec)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -14,7 +14,6 @@ import (
 	"mime"
 	"net/http"
 	"net/netip"
-	"net/url"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -50,7 +49,7 @@ type endpoint struct {
 	Config
 	name string
 	// negotiate accepts the sections of an offer, and completes its transport.
-	negotiate func(*sdp.Offer, token.Grants, url.Values) ([]*signalpb.Track, error)
+	negotiate func(*sdp.Offer, token.Grants, *http.Request) ([]*signalpb.Track, error)
 	logLimit  *rate.Limiter
 }
 
@@ -84,11 +83,11 @@ func (e *endpoint) answer(w http.ResponseWriter, r *http.Request, signed string,
 	if err != nil {
 		return err
 	}
-	offer, err := sdp.ParseOffer(body)
+	offer, err := sdp.ParseOffer(body, sdp.OneCodec)
 	if err != nil {
 		return refuse(http.StatusBadRequest, "%v", err)
 	}
-	tracks, err := e.negotiate(offer, claims.Grants, r.URL.Query())
+	tracks, err := e.negotiate(offer, claims.Grants, r)
 	if err != nil {
 		return err
 	}

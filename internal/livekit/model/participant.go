@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -88,17 +87,30 @@ func (m Meeting) Participant(p *signalpb.Participant, tracks []*signalpb.Track) 
 	client := ClientOf(p)
 	info := &livekitpb.ParticipantInfo{
 		Sid: m.ParticipantSID(p.GetId()), Identity: p.GetIdentity(), State: livekitpb.ParticipantInfo_ACTIVE,
-		Name: cmp.Or(attributes[NameKey], p.GetName()), Metadata: attributes[MetadataKey], Attributes: maps.Clone(attributes),
+		Name: cmp.Or(attributes[NameKey], p.GetName()), Metadata: attributes[MetadataKey],
 		JoinedAt: client.JoinedMs / 1000, JoinedAtMs: client.JoinedMs, Kind: client.Kind, ClientProtocol: client.Protocol, Capabilities: client.Capabilities,
 		Permission: Permission(p),
 	}
-	maps.DeleteFunc(info.Attributes, func(key, _ string) bool { return strings.HasPrefix(key, prefix) })
+	for key, value := range attributes {
+		if strings.HasPrefix(key, prefix) {
+			continue
+		}
+		if info.Attributes == nil {
+			info.Attributes = map[string]string{}
+		}
+		info.Attributes[key] = value
+	}
+	m.AddTracks(info, p, tracks)
+	return info
+}
+
+// AddTracks gives a participant's description those of some tracks that are hers.
+func (m Meeting) AddTracks(info *livekitpb.ParticipantInfo, p *signalpb.Participant, tracks []*signalpb.Track) {
 	for _, t := range tracks {
 		if t.GetParticipant() == p.GetId() {
 			info.Tracks, info.IsPublisher = append(info.Tracks, m.Track(t)), true
 		}
 	}
-	return info
 }
 
 // Permission describes what a participant may do.
@@ -107,7 +119,7 @@ func Permission(p *signalpb.Participant) *livekitpb.ParticipantPermission {
 	permission := &livekitpb.ParticipantPermission{
 		CanSubscribe: g.GetSubscribe(), CanPublishData: room.MaySend(g), Hidden: g.GetHidden(), CanUpdateMetadata: p.GetAttributes()[CanUpdateKey] == "true",
 	}
-	for _, source := range slices.Sorted(maps.Keys(sources)) {
+	for _, source := range sourcesInOrder {
 		if room.MayPublish(g, source) {
 			permission.CanPublish, permission.CanPublishSources = true, append(permission.CanPublishSources, sources[source])
 		}

@@ -3,6 +3,7 @@ package model
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 
 	"github.com/lanternwork/lantern/proto/livekitpb"
@@ -26,16 +27,27 @@ var (
 		signalpb.Source_SOURCE_SCREEN:       livekitpb.TrackSource_SCREEN_SHARE,
 		signalpb.Source_SOURCE_SCREEN_AUDIO: livekitpb.TrackSource_SCREEN_SHARE_AUDIO,
 	}
-	mimeTypes = map[signalpb.Codec]string{
+	sourcesInOrder = slices.Sorted(maps.Keys(sources))
+	mimeTypes      = map[signalpb.Codec]string{
 		signalpb.Codec_CODEC_OPUS: "audio/opus", signalpb.Codec_CODEC_VP8: "video/VP8", signalpb.Codec_CODEC_H264: "video/H264",
+		signalpb.Codec_CODEC_VP9: "video/VP9", signalpb.Codec_CODEC_AV1: "video/AV1",
 	}
 )
 
-// Codecs lists those that a room carries. A client that prefers another takes the first of its kind.
-func Codecs() []*livekitpb.Codec {
-	return []*livekitpb.Codec{
-		{Mime: mimeTypes[signalpb.Codec_CODEC_VP8]}, {Mime: mimeTypes[signalpb.Codec_CODEC_H264]}, {Mime: mimeTypes[signalpb.Codec_CODEC_OPUS]},
+// Codecs lists those that every room carries, and some more. A client that prefers another takes the first of its kind.
+func Codecs(more ...signalpb.Codec) (all []*livekitpb.Codec) {
+	for _, c := range append([]signalpb.Codec{signalpb.Codec_CODEC_VP8, signalpb.Codec_CODEC_H264, signalpb.Codec_CODEC_OPUS}, more...) {
+		all = append(all, &livekitpb.Codec{Mime: mimeTypes[c]})
 	}
+	return all
+}
+
+// Codec returns the one by which a track is known. That of a LiveKit client is the one that it has announced.
+func Codec(t *signalpb.Track) signalpb.Codec {
+	if better := t.GetBetterCodecs(); len(better) > 0 && t.GetAttributes()[serialKey] != "" {
+		return better[0]
+	}
+	return t.GetCodec()
 }
 
 // Announced returns a track with the source and the attributes that a client has asked for. Its offer will say the rest.
@@ -68,7 +80,7 @@ func (m Meeting) Track(t *signalpb.Track) *livekitpb.TrackInfo {
 	encryption, _ := strconv.ParseInt(attributes[encryptionKey], 10, 32) // Most tracks have none.
 	info := &livekitpb.TrackInfo{
 		Sid: m.TrackSID(t), Name: attributes[trackNameKey], Stream: attributes[streamKey], Encryption: int32(encryption),
-		Muted: t.GetMuted(), MimeType: mimeTypes[t.GetCodec()], Mid: t.GetMid(), Simulcast: len(t.GetLayers()) > 1,
+		Muted: t.GetMuted(), MimeType: mimeTypes[Codec(t)], Mid: t.GetMid(), Simulcast: len(t.GetLayers()) > 1 && !t.GetScalable(),
 	}
 	if attributes[sourcelessKey] == "" {
 		info.Source = sources[t.GetSource()]

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	tick = time.Second
+	tick, tickGrid = time.Second, 20 * time.Millisecond
 	// resumeTicks is how long a call waits for a client that has lost its WebSocket. Ticks do not count a pause of the gateway.
 	resumeTicks = 20
 	// Clients are asked to ping this often, and to give a gateway up after this long. Both are in seconds.
@@ -52,6 +52,8 @@ type call struct {
 	// astray counts the ticks for which it should have resumed, and settled is when it can do so again.
 	astray  int
 	settled time.Time
+	// renewalAsked says that the client has been asked to resume for new keys.
+	renewalAsked bool
 	// listening says that packets are still awaited from a client that has left.
 	listening bool
 }
@@ -60,8 +62,14 @@ type call struct {
 func newCall(now time.Time, server *Server, h *hello, main, receiver *delegate.Delegate, has *signalpb.Recalled) *call {
 	first := main.First()
 	s := &participantSession{
-		now: now, mail: actor.NewMailbox[func()](), server: server, hello: h, session: main,
+		now: now, mail: actor.NewMailbox[func()](), wake: func() {}, server: server, hello: h, session: main,
 		meeting: model.Meeting{Name: first.GetRoom(), MeetingID: has.GetRoster().GetLife()}, roster: roster.New(has.GetRoster()),
+	}
+	for i, p := range s.roster.Participants {
+		s.roster.Participants[i] = server.people.share(s.meeting, p)
+	}
+	if has.GetRoster() != nil {
+		has.Roster.Participants = nil // The session keeps its first message.
 	}
 	s.self = cmp.Or(s.roster.Participant(first.GetParticipant()), has.GetSelf())
 	c := &call{participantSession: s, messages: newMessages(s)}
@@ -121,10 +129,11 @@ func (c *call) catchUp() (next time.Time) {
 	c.deliveries.settle()
 	if c.ending == nil {
 		c.unsaved = c.unsaved || c.up.channels.Outgrown() || c.down.channels.Outgrown()
+		c.followRenewal()
 		c.news.flush()
 		c.negotiator.catchUp()
 		// A keyframe that overtook the end of the handshake would be lost.
-		if c.down.keyed && c.down.unnumbered == 0 {
+		if c.down.keyed && c.down.renewal != keysDropped && c.down.unnumbered == 0 {
 			c.subscriptions.catchUp()
 		}
 	}
@@ -136,7 +145,8 @@ func (c *call) catchUp() (next time.Time) {
 }
 
 func (c *call) keepTicking() {
-	c.after(tick, func() {
+	// Many calls tick at one time, which spares the gateway a wake-up for each.
+	c.after(c.now.Add(tick).Round(tickGrid).Sub(c.now), func() {
 		c.tick()
 		c.keepTicking()
 	})
@@ -157,9 +167,9 @@ func (c *call) tick() {
 	if c.socket == nil {
 		return
 	}
-	// A client ignores the request while it is busy with an earlier one.
+	// Most clients ignore the request while they are busy with an earlier one, so it is repeated.
 	c.astray++
-	if !c.moved() && c.eviction.asked.IsZero() {
+	if !c.moved() && !c.renewalAsked && c.eviction.asked.IsZero() {
 		c.astray = 0
 	} else if c.astray > 1 {
 		c.askForResume()

@@ -45,24 +45,29 @@ type connection struct {
 
 	// endpoint is what the client has been told since it last started ICE.
 	endpoint sdp.Endpoint
-	// fingerprint is that of the gateway which shakes hands, or has done so.
+	// dtls has the certificate for the next handshake. fingerprint is that of the gateway which shakes hands, or has done so.
+	dtls        *handshake.Server
 	fingerprint []byte
 	handshake   handshake.Session
 	// records is set once an owner has been given the SRTP keys, and keyed once they have committed. The client is then sent lastFlight.
 	records    *datachannel.Records
 	keyed      bool
 	lastFlight [][]byte
+	renewal    renewal
 	channels   *datachannel.Association
 	// silence counts the ticks for which the channels' answers have stood still.
 	answers, silence int
 	// closed says that the client has ended its channels.
-	closed, lost, checking bool
+	closed, lost bool
+	// checking is the socket on which the path is being checked, if any.
+	checking *socket
 	// roundTripMs is what the present owner has been told.
 	roundTripMs int64
 }
 
 func (s *participantSession) newConnection(session *delegate.Delegate, ms *messages, opensChannels bool) *connection {
-	c := &connection{participantSession: s, session: session, opensChannels: opensChannels, messages: ms, changes: s.newQueue(session), fingerprint: s.server.dtls.Fingerprint}
+	c := &connection{participantSession: s, session: session, opensChannels: opensChannels, messages: ms, changes: s.newQueue(session)}
+	c.dtls, c.fingerprint = s.server.dtls, s.server.dtls.Fingerprint
 	c.channels = datachannel.New(c.channelConfig())
 	return c
 }
@@ -70,7 +75,11 @@ func (s *participantSession) newConnection(session *delegate.Delegate, ms *messa
 func (c *connection) channelConfig() datachannel.Config {
 	cfg := datachannel.Config{
 		Lossy: lossyLabel, MaxMessage: maxPacket, ReceiveLossy: c.messages.takeLossy,
-		Write: func(packet []byte) { c.session.SendDTLS(c.records.Seal(packet)) },
+		Write: func(packet []byte) {
+			if c.records != nil {
+				c.session.SendDTLS(c.records.Seal(packet))
+			}
+		},
 	}
 	if c.opensChannels {
 		cfg.Own = []string{reliableLabel, lossyLabel}
@@ -122,7 +131,7 @@ func (c *connection) expect(client *signalpb.Transport) {
 		return
 	}
 	var lasting handshake.RecordKeys
-	c.handshake = c.server.dtls.Start(handshake.Client{
+	c.handshake = c.dtls.Start(handshake.Client{
 		Fingerprint: client.GetFingerprint(), Passive: client.GetDtlsPassive(), Send: c.session.SendDTLS,
 		Lasting: func(keys handshake.RecordKeys) { lasting = keys },
 		Agreed:  func(keys index.Material, lastFlight [][]byte) { c.input(func() { c.agree(keys, lasting, lastFlight) }) },
@@ -147,12 +156,15 @@ func (c *connection) fromRoom(m *signalpb.ServerMessage) {
 	switch route := cmp.Or(m.GetRoute(), m.GetAttached().GetRoute()); {
 	case len(m.GetDtls()) > 0:
 		c.receive(m.GetDtls())
-	case route == nil || c.records == nil:
+	case route == nil || c.records == nil || c.renewal == keysDropped:
 	case route.GetKeyed() && !c.keyed:
 		c.keyed = true
 		c.sendLastFlight()
+	case route.GetKeyed():
 	// An owner whose log has been lost may have used the keys, so they are never sent again.
-	case !route.GetKeyed() && (c.keyed || m.GetAttached() != nil):
+	case m.GetAttached() != nil && c.renewable():
+		c.dropKeys()
+	case m.GetAttached() != nil || c.keyed:
 		c.end(rejoin(livekitpb.DisconnectReason_STATE_MISMATCH, "the room's owner needs new keys"))
 	}
 }
@@ -164,30 +176,38 @@ func (c *connection) sendLastFlight() {
 }
 
 func (c *connection) receive(datagram []byte) {
-	switch {
-	case c.handshake != nil:
+	switch kind := protocol.ContentType(datagram[0]); {
+	case c.handshake != nil && kind != protocol.ContentTypeApplicationData:
 		c.handshake.Receive(datagram)
 	case !c.keyed || c.closed:
-	case protocol.ContentType(datagram[0]) == protocol.ContentTypeHandshake && !c.channels.Established():
+	case kind == protocol.ContentTypeHandshake && c.lastFlight != nil:
 		c.sendLastFlight()
 	default:
 		// Clients send their packets on the connection that they offer. Until a call can move, no gateway could use what they repeat.
 		c.channels.Withholds = c.channels.Withholds || !c.opensChannels && c.version() >= version.MovingCalls
 		packets, err := c.records.Open(datagram)
 		for _, packet := range packets {
-			err = cmp.Or(c.channels.Receive(c.now, packet), err)
+			if c.renewal != shaking || c.endRenewal(packet) {
+				err = cmp.Or(c.channels.Receive(c.now, packet), err)
+			}
 		}
 		for c.opensChannels && c.channels.Peek() != nil {
 			c.channels.Pop()
 		}
 		c.closed = err != nil
 		if len(packets) > 0 {
+			c.lastFlight = nil
 			c.vouch()
 		}
 		if c.closed && !c.left {
 			c.lose(err)
 		}
 	}
+}
+
+// secured reports that the data channels are up, and no handshake is under way.
+func (c *connection) secured() bool {
+	return c.keyed && c.renewal != shaking && c.channels.Established()
 }
 
 // open reports that packets may still come from the client.
@@ -207,12 +227,14 @@ func (c *connection) lose(err error) {
 func (c *connection) tick() (answered bool) {
 	c.silence++
 	answered = c.channels.Answers() != c.answers
-	if answered || !c.keyed {
+	awaitsKeys := !c.keyed && c.renewal != shaking
+	// While no gateway reaches a worker, no probe gets to her, and she could join again nowhere.
+	if answered || awaitsKeys || c.server.AllBlind() {
 		c.answers, c.silence = c.channels.Answers(), 0
 	}
 	if c.silence >= deadTicks && c.socket != nil {
 		c.end(rejoin(livekitpb.DisconnectReason_CONNECTION_TIMEOUT, "the client's data channels do not answer"))
-	} else if c.silence >= probeTicks || c.hello.isBot() {
+	} else if c.silence >= probeTicks || c.hello.isBot() || c.renewal == shaking {
 		c.channels.Probe()
 	}
 	return answered
@@ -221,23 +243,26 @@ func (c *connection) tick() (answered bool) {
 // checkPath calls broken if the client answers over its WebSocket and not over this connection, as when its relay is frozen.
 func (c *connection) checkPath(broken func()) {
 	sock, before := c.socket, c.channels.Answers()
-	if c.checking || sock == nil || !c.channels.Established() {
+	if c.checking == sock || sock == nil || !c.channels.Established() {
 		return
 	}
-	c.checking = true
+	c.checking = sock
 	c.channels.Probe()
 	c.after(pathWait/2, c.channels.Probe) // Nothing repeats a probe that is lost.
 	pinged := c.now
-	judge := func(answered bool) {
-		alive := answered && c.since(pinged) < pathWait
+	judge := func() {
+		alive := c.since(pinged) < pathWait
 		c.after(pathWait, func() {
-			c.checking = false
+			if c.checking != sock {
+				return
+			}
+			c.checking = nil
 			if alive && c.socket == sock && c.channels.Answers() == before {
 				broken()
 			}
 		})
 	}
-	sock.ping(c.ctx, func(answered bool) { c.input(func() { judge(answered) }) })
+	sock.Ping(func() { c.input(judge) })
 }
 
 // noteRoundTrip takes that of the client's signalling. An owner rates a connection

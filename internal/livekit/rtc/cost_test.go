@@ -36,7 +36,7 @@ func BenchmarkTwoSecondsOfACall(tb *testing.B) {
 			b.carry()
 			b.settle()
 		}
-		b.socket.output.Take()
+		b.socket.sent()
 		b.client.got = nil
 	}
 	if b.ending != nil {

@@ -112,7 +112,8 @@ func (ds *deliveries) flush(now time.Time) time.Time {
 	if count := len(ds.roster.Participants); ds.socket != nil && count > 0 {
 		ds.known = max(ds.known, ds.roster.Participants[count-1].Id)
 	}
-	for len(ds.held) > 0 && !ds.withholding && ds.to.channels.Pending() < sendWindow {
+	renewing := ds.to.renewal == keysDropped || ds.to.renewal == shaking
+	for len(ds.held) > 0 && !ds.withholding && !renewing && ds.to.channels.Pending() < sendWindow {
 		p := ds.held[0]
 		switch {
 		case now.Before(ds.waits):

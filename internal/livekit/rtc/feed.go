@@ -14,12 +14,15 @@ import (
 func (c *call) hear(conn *connection) {
 	for range turnLength {
 		m, err := conn.session.Poll()
-		if refused, ok := errors.AsType[*delegate.RefusedError](err); ok && refused.TransferToken != nil {
+		switch refused, ok := errors.AsType[*delegate.RefusedError](err); {
+		case ok && refused.TransferToken != nil:
 			c.news.sendToken(c.hello.moved(refused.TransferToken, c.now))
 			c.end(rejoin(livekitpb.DisconnectReason_MIGRATION, "the participant has been moved"))
-		} else if ok && conn == c.up && !passing(refused.Why) {
+		case ok && conn == c.up && !passing(refused.Why):
 			c.end(stop(livekitpb.DisconnectReason_STATE_MISMATCH, err.Error()))
-		} else if err != nil {
+		case c.server.sendsOn(c.hello, err) && c.movable():
+			c.end(moved(err.Error()))
+		case err != nil:
 			conn.lose(err)
 		}
 		if conn.session.Outranked(m) {
@@ -96,6 +99,8 @@ func (c *call) fromRoom(m *signalpb.ServerMessage) {
 		} else if c.server.Isolated() {
 			c.end(rejoin(livekitpb.DisconnectReason_SERVER_SHUTDOWN, "the gateway cannot reach the store"))
 		}
+	case *signalpb.ServerMessage_Playable:
+		c.publications.notePlayable(kind.Playable)
 	case *signalpb.ServerMessage_Demand:
 		c.publications.demand(kind.Demand)
 	}

@@ -26,7 +26,7 @@ type handover struct {
 
 // movable reports whether another gateway could go on from here. None can in the middle of a handshake.
 func (c *call) movable() bool {
-	shaking := func(conn *connection) bool { return conn.described != nil && !conn.channels.Established() }
+	shaking := func(conn *connection) bool { return conn.described != nil && !conn.secured() }
 	return c.version() >= version.MovingCalls && c.down.channels.Established() && !slices.ContainsFunc(c.connections(), shaking) && !c.left
 }
 
@@ -45,7 +45,7 @@ func (c *call) sealedSummary() []byte {
 func (c *call) describe(whole bool) *livekitpb.Call {
 	n := c.negotiator
 	state := &livekitpb.Call{
-		Committed: c.messages.outbox.decided, Serial: c.publications.serial,
+		Committed: c.messages.outbox.decided, Restart: c.messages.order.restart, Serial: c.publications.serial,
 		Offers: n.offers, AutoSubscribe: c.hello.GetSettings().GetAutoSubscribe(), Orders: c.subscriptions.orders,
 	}
 	for _, conn := range c.connections() {
@@ -66,6 +66,7 @@ func (c *call) describe(whole bool) *livekitpb.Call {
 	for _, p := range c.publications.all {
 		state.Publications = append(state.Publications, &livekitpb.Publication{
 			Add: p.add, Serial: p.serial, Mid: p.track.Mid, Muted: p.track.Muted, Ended: p.ended, Silenced: p.silenced, Published: p.track.Id != 0,
+			FellBack: p.fellBack,
 		})
 	}
 	for i, s := range c.subscriptions.slots {
@@ -78,7 +79,7 @@ func (c *call) describe(whole bool) *livekitpb.Call {
 
 func (c *connection) describe(whole bool) *livekitpb.PeerConnection {
 	state := &livekitpb.PeerConnection{Resume: c.session.ResumptionAt(c.session.Position())}
-	if !c.channels.Established() {
+	if !c.secured() {
 		return state
 	}
 	state.Fingerprint, state.ClientFingerprint, state.Ufrag = c.fingerprint, c.described.GetFingerprint(), c.endpoint.Ufrag

@@ -21,6 +21,7 @@ import (
 	"github.com/lanternwork/lantern/internal/livekit/access"
 	"github.com/lanternwork/lantern/internal/livekit/model"
 	"github.com/lanternwork/lantern/internal/room/summary"
+	"github.com/lanternwork/lantern/internal/sdp"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -38,9 +39,30 @@ func (h *hello) sdk() string {
 	return ""
 }
 
-// settles reports that the client is built on the Rust SDK, which joins again if it is asked to resume within settleTime of doing so.
+// settles reports that the client joins again if it is asked to resume within settleTime of doing so, as the Swift SDK and those built on the Rust SDK may.
 func (h *hello) settles() bool {
+	return h.onRust() || h.sdk() == "swift"
+}
+
+// onRust reports that the client is built on the Rust SDK.
+func (h *hello) onRust() bool {
 	return slices.Contains([]string{"unity", "rust", "python", "cpp", "node", "unreal", "dotnet"}, h.sdk())
+}
+
+// restartsDTLS reports that the client makes a new handshake when a description has a new fingerprint. Only libwebrtc does.
+func (h *hello) restartsDTLS() bool {
+	return !h.firefox && !slices.Contains([]string{"", "go", "esp32"}, h.sdk())
+}
+
+// keepsPackets reports that at a resume the client can repeat packets which its SCTP has already sent.
+func (h *hello) keepsPackets() bool { return h.sdk() == "swift" || h.sdk() == "android" }
+
+// player says whether the client decodes whichever codec comes. An app of server-sdk-go picks one depacketizer for a track.
+func (h *hello) player() sdp.Player {
+	if h.GetClient().GetSdk() == goSDK {
+		return sdp.OneCodec
+	}
+	return sdp.FollowsCodecs
 }
 
 // device describes the client for its summary.
@@ -58,11 +80,13 @@ type hello struct {
 	claims access.Claims
 	// twoConnections says that the client receives on a second peer connection, for which it awaits offers.
 	twoConnections bool
+	firefox        bool
 }
 
 func (s *Server) readHello(r *http.Request) (*hello, error) {
 	query := r.URL.Query()
 	h := &hello{signed: cmp.Or(bearer.Token(r), query.Get("access_token")), twoConnections: !query.Has("join_request")}
+	h.firefox = strings.Contains(r.UserAgent(), "Firefox/")
 	var err error
 	switch h.claims, err = access.Verify(s.Keys(), h.signed, time.Now()); {
 	case err != nil:
@@ -100,8 +124,11 @@ func parseHello(query url.Values) (*livekitpb.Hello, error) {
 	return h, err
 }
 
+// toRawURL takes either of base64's alphabets, with or without padding.
+var toRawURL = strings.NewReplacer("+", "-", "/", "_", "=", "")
+
 func decodeParameter(text string) ([]byte, error) {
-	return base64.RawURLEncoding.DecodeString(strings.NewReplacer("+", "-", "/", "_", "=", "").Replace(text))
+	return base64.RawURLEncoding.DecodeString(toRawURL.Replace(text))
 }
 
 func unpackHello(text string) (*livekitpb.Hello, error) {

@@ -85,6 +85,9 @@ func (ms *messages) takeReliable(encoded []byte, mark datachannel.Mark) {
 	} else {
 		ms.enqueue(ms.order.take(packet)...)
 	}
+	if ms.order.full() {
+		ms.skipGaps()
+	}
 }
 
 // parsePacket returns nil for what is no packet. Its channel says what kind it is.
@@ -242,7 +245,14 @@ func (ms *messages) heard() {
 	}
 }
 
-func (ms *messages) skipGaps() { ms.enqueue(ms.order.skip()...) }
+// skipGaps has a client join again if it has lost a packet with its association, so that its app knows.
+func (ms *messages) skipGaps() {
+	if ms.order.inDoubt() && len(ms.order.early) > 0 && !ms.left { //mutant:gap-after-restart
+		ms.end(rejoin(livekitpb.DisconnectReason_STATE_MISMATCH, "new keys have cost the client a packet"))
+		return
+	}
+	ms.enqueue(ms.order.skip()...)
+}
 
 // identified returns the one of some participants who has an identity, or nil.
 func identified(among []*signalpb.Participant, identity string) *signalpb.Participant {

@@ -16,6 +16,8 @@ const (
 	negotiationTicks = 15
 	// resumedPathWait is a long round trip.
 	resumedPathWait = 400 * time.Millisecond
+	// answerRest is how long the Rust SDK may take to apply an answer. If it is asked for an offer just as it finishes, it never makes one again.
+	answerRest = 200 * time.Millisecond
 )
 
 // negotiator exchanges descriptions with the client. With one peer connection only the
@@ -39,10 +41,12 @@ type negotiator struct {
 	agreed int
 	// decoy says that the next offer is to have false ICE credentials, and that another follows it.
 	decoy bool
+	// resting is until when the client must not be asked for an offer.
+	resting time.Time
 }
 
 func (n *negotiator) takeOffer(m *livekitpb.Description) {
-	offer, err := sdp.ParseOffer(m.GetSdp())
+	offer, err := sdp.ParseOffer(m.GetSdp(), n.hello.player())
 	if err == nil {
 		err = offer.Follow(n.last)
 	}
@@ -50,7 +54,6 @@ func (n *negotiator) takeOffer(m *livekitpb.Description) {
 		n.fail(err)
 		return
 	}
-	offer.FollowsCodecs = n.followsCodecs()
 	// Firefox refuses new ICE credentials that it has not asked for.
 	restarts := n.last == nil || n.last.Ufrag != offer.Ufrag
 	if restarts {
@@ -73,11 +76,21 @@ func (n *negotiator) takeOffer(m *livekitpb.Description) {
 }
 
 func (n *negotiator) sendAnswer() {
-	if n.answer != nil {
-		n.save()
-		n.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Answer{Answer: n.answer}})
-		n.answer = nil
+	if n.answer == nil {
+		return
 	}
+	if n.hello.onRust() && n.up == n.down {
+		// A request that comes ahead of the answer is safe, and is heeded once that has been applied.
+		if n.down.keyed {
+			n.subscriptions.told(1)
+			n.begin()
+		}
+		n.resting = n.now.Add(answerRest)
+		n.after(answerRest, func() {})
+	}
+	n.save()
+	n.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Answer{Answer: n.answer}})
+	n.answer = nil
 }
 
 // fail has a client start afresh, unless it has only just done so.
@@ -87,9 +100,6 @@ func (n *negotiator) fail(err error) {
 	}
 	n.end(stop(livekitpb.DisconnectReason_JOIN_FAILURE, err.Error()))
 }
-
-// followsCodecs reports that the client's WebRTC library decodes whichever codec comes. An app of server-sdk-go picks one depacketizer for a track.
-func (n *negotiator) followsCodecs() bool { return n.hello.GetClient().GetSdk() != goSDK }
 
 // complete accepts the sections that carry no track.
 func (n *negotiator) complete(offer *sdp.Offer) {
@@ -104,14 +114,17 @@ func (n *negotiator) complete(offer *sdp.Offer) {
 	}
 }
 
-// catchUp begins a negotiation if the client's sections no longer have the tracks that they should.
 func (n *negotiator) catchUp() {
 	if n.down.keyed {
 		n.subscriptions.told(1)
 	}
-	if n.awaited != 0 || n.answer != nil || n.socket == nil {
-		return
+	if n.awaited == 0 && n.answer == nil && n.socket != nil && n.down.renewal != keysDropped && !n.now.Before(n.resting) {
+		n.begin()
 	}
+}
+
+// begin starts a negotiation if the client's sections no longer have the tracks that they should.
+func (n *negotiator) begin() {
 	n.subscriptions.decide()
 	if n.agreed == n.subscriptions.revision && !n.due {
 		return
@@ -137,8 +150,7 @@ func (n *negotiator) offer(lacking map[sdp.Kind]int) {
 	for _, kind := range mediaKinds {
 		n.kinds = append(n.kinds, slices.Repeat([]sdp.Kind{kind}, lacking[kind])...)
 	}
-	offer := sdp.Imagine(n.kinds, uint64(n.offers))
-	offer.FollowsCodecs = n.followsCodecs()
+	offer := sdp.Imagine(n.kinds, uint64(n.offers), n.hello.player())
 	at := n.down.endpoint
 	if n.decoy {
 		at.Ufrag, at.Password = rand.Text(), rand.Text()
@@ -155,12 +167,12 @@ func (n *negotiator) takeAnswer(m *livekitpb.Description) {
 	if n.offers == 0 || m.GetId() != 0 && m.GetId() != n.offers {
 		return
 	}
-	answer, err := sdp.ParseOffer(m.GetSdp())
+	answer, err := sdp.ParseOffer(m.GetSdp(), n.hello.player())
 	if err != nil {
 		n.fail(err)
 		return
 	}
-	n.awaited, answer.FollowsCodecs = 0, n.followsCodecs()
+	n.awaited = 0
 	n.complete(answer) // That gathers the codecs which the client has taken.
 	n.subscriptions.told(n.subscriptions.placements)
 	// pion says that it will wait for an ICE-lite peer to begin DTLS, and then begins, as the offer has asked.
@@ -191,6 +203,9 @@ func (n *negotiator) repeat() {
 
 func (n *negotiator) tick() {
 	n.sendAnswer()
+	if n.publications.fallBack() {
+		n.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_SectionsWanted{SectionsWanted: &livekitpb.SectionsWanted{}}})
+	}
 	if n.awaited == 0 {
 		return
 	}

@@ -74,6 +74,13 @@ func (n *news) describe(p *signalpb.Participant, tracks []*signalpb.Track) *live
 	return info
 }
 
+// describeOther returns what can only be sent.
+func (n *news) describeOther(p *signalpb.Participant, tracks []*signalpb.Track) *livekitpb.ParticipantInfo {
+	info := n.server.people.describe(n.meeting, p, tracks)
+	info.Version = n.version
+	return info
+}
+
 // describeSelf lists her tracks as she knows them, since a client undoes any mute that it finds to differ.
 func (n *news) describeSelf() *livekitpb.ParticipantInfo {
 	return n.describe(n.self, n.publications.tracks())
@@ -86,7 +93,7 @@ func (n *news) describeOthers() (others []*livekitpb.ParticipantInfo) {
 	}
 	for _, p := range n.roster.Participants {
 		if p.Id != n.self.GetId() {
-			others = append(others, n.describe(p, tracks[p.Id]))
+			others = append(others, n.describeOther(p, tracks[p.Id]))
 		}
 	}
 	return others
@@ -122,7 +129,16 @@ func (n *news) apply(event *signalpb.Event) {
 		n.staleRoom = true
 	}
 	n.roster.Apply(event)
+	n.share(cmp.Or(event.GetJoined().GetId(), event.GetGranted().GetParticipant(), event.GetAttributes().GetParticipant(), event.GetActor()))
 	n.self = cmp.Or(n.roster.Participant(n.self.GetId()), n.self)
+}
+
+// share follows an event that may have given the roster its own copy of a participant.
+func (n *news) share(id uint32) {
+	all := n.roster.Participants
+	if i, listed := slices.BinarySearchFunc(all, id, func(p *signalpb.Participant, id uint32) int { return cmp.Compare(p.Id, id) }); listed {
+		all[i] = n.server.people.share(n.meeting, all[i])
+	}
 }
 
 func (n *news) noteChange(participant uint32) {
@@ -178,7 +194,7 @@ func (n *news) flush() {
 		if p := n.roster.Participant(id); id == n.self.GetId() {
 			changed = append(changed, n.describeSelf())
 		} else if p != nil {
-			changed = append(changed, n.describe(p, n.roster.Tracks))
+			changed = append(changed, n.describeOther(p, n.roster.Tracks))
 		}
 	}
 	// The token goes first, so that a client comes back with every change that it has seen take effect.

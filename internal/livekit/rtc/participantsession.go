@@ -15,10 +15,12 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// participantSession is what all parts of a call share. It belongs to the call's goroutine, and others use only its context and input.
+// participantSession is what all parts of a call share. It belongs to the call's steps, and others use only its context and input.
 type participantSession struct {
-	ctx     context.Context
-	mail    *actor.Mailbox[func()]
+	ctx  context.Context
+	mail *actor.Mailbox[func()]
+	// wake asks for a step.
+	wake    func()
 	server  *Server
 	hello   *hello
 	session *delegate.Delegate
@@ -52,7 +54,8 @@ type alarm struct {
 // input gives f to the call's next step, unless the call is over. Any goroutine may call it.
 func (s *participantSession) input(f func()) {
 	if s.ctx.Err() == nil {
-		s.mail.Post(f)
+		s.mail.PostQuietly(f)
+		s.wake()
 	}
 }
 

@@ -35,7 +35,9 @@ type publication struct {
 	age int
 	// ended says that the client has been told to stop, and silenced that it has been told to mute.
 	ended, silenced, watched bool
-	demand                   *signalpb.Demand
+	// fellBack says that it was announced as VP9, and is asked for in VP8.
+	fellBack bool
+	demand   *signalpb.Demand
 }
 
 // publications keeps the room agreed with the client on what that sends.
@@ -47,6 +49,8 @@ type publications struct {
 	// restricted says that the client wants only some people to receive its tracks. Audience names them, unless a crash has lost it.
 	restricted bool
 	audience   *livekitpb.Audience
+	// unplayable counts the ticks for which somebody has been unable to play VP9, from 1, or is 0.
+	unplayable int
 }
 
 func (ps *publications) find(matches func(*publication) bool) *publication {
@@ -101,7 +105,7 @@ func (ps *publications) announce(add *livekitpb.AddTrack) {
 func (ps *publications) add(add *livekitpb.AddTrack, serial uint32) *publication {
 	track := model.Announced(add, ps.self.GetId(), serial)
 	p := &publication{sid: ps.meeting.TrackSID(track), serial: serial, add: add, track: track}
-	track.Codec, track.Layers = p.codec(), p.sizes()
+	track.Codec, track.Layers = p.codec(ps.takesVP9()), p.sizes()
 	ps.all = append(ps.all, p)
 	return p
 }
@@ -112,12 +116,16 @@ func (ps *publications) tellAdded(p *publication) {
 }
 
 // codec returns the one that the client has named, if a room carries that.
-func (p *publication) codec() signalpb.Codec {
+func (p *publication) codec(takesVP9 bool) signalpb.Codec {
 	if p.add.GetType() != livekitpb.TrackType_VIDEO {
 		return signalpb.Codec_CODEC_OPUS
 	}
+	carried := sdp.Codecs()
+	if takesVP9 {
+		carried = append(carried, vp9)
+	}
 	for _, encoding := range p.add.GetEncodings() {
-		for _, codec := range []signalpb.Codec{signalpb.Codec_CODEC_VP8, signalpb.Codec_CODEC_H264} {
+		for _, codec := range carried {
 			if strings.EqualFold(path.Base(encoding.GetCodec()), enum.Word(codec)) {
 				return codec
 			}
@@ -155,12 +163,7 @@ func (ps *publications) accept(offer *sdp.Offer) (fresh []*publication) {
 		if s == nil || p.ended {
 			continue
 		}
-		codecs := sdp.Codecs()
-		if p.track.Codec != signalpb.Codec_CODEC_UNSPECIFIED {
-			codecs = []signalpb.Codec{p.track.Codec}
-		}
-		s.Stereo, s.Continuous = p.add.GetStereo(), p.add.GetDisableDtx()
-		if offered, err := s.Publish(p.track.Source, codecs); err != nil {
+		if offered, err := p.accept(s); err != nil {
 			ps.stopTrack(p, err.Error())
 		} else if p.track.Mid == "" {
 			p.complete(offered)
@@ -169,6 +172,18 @@ func (ps *publications) accept(offer *sdp.Offer) (fresh []*publication) {
 		p.track.Mid = s.MID
 	}
 	return fresh
+}
+
+func (p *publication) accept(s *sdp.Section) (*signalpb.Track, error) {
+	s.Stereo, s.Continuous = p.add.GetStereo(), p.add.GetDisableDtx()
+	switch model.Codec(p.track) {
+	case signalpb.Codec_CODEC_UNSPECIFIED:
+		return s.Publish(p.track.Source, sdp.Codecs())
+	case vp9:
+		return p.acceptVP9(s)
+	default:
+		return s.Publish(p.track.Source, []signalpb.Codec{p.track.Codec})
+	}
 }
 
 // match gives tracks their sections: by the id that the client has announced, or else as in the
@@ -198,12 +213,17 @@ func (ps *publications) match(offer *sdp.Offer) map[*publication]*sdp.Section {
 // complete adds what a section says of its track. The RIDs stand for a quarter, a half and the full size.
 func (p *publication) complete(offered *signalpb.Track) {
 	layers, sizes := slices.Clone(offered.Layers), p.track.Layers
+	p.track.Codec, p.track.BetterCodecs, p.track.Scalable = offered.Codec, offered.BetterCodecs, isScalable(offered, len(sizes))
+	if p.track.Scalable {
+		sizes[0].Rid, sizes[0].Ssrc, sizes[0].RtxSsrc = layers[0].Rid, layers[0].Ssrc, layers[0].RtxSsrc
+		return
+	}
 	slices.SortStableFunc(layers, func(a, b *signalpb.Layer) int { return strings.Index("qhf", a.Rid) - strings.Index("qhf", b.Rid) })
 	for i, l := range layers {
 		size := sizes[max(len(sizes)-len(layers)+i, 0)]
 		l.Width, l.Height, l.Bitrate = size.Width, size.Height, size.Bitrate
 	}
-	p.track.Codec, p.track.Layers = offered.Codec, layers
+	p.track.Layers = layers
 }
 
 func (ps *publications) publish(fresh []*publication) {
@@ -313,9 +333,10 @@ func (ps *publications) demand(m *signalpb.Demand) {
 	p.demand = m
 	demand := &livekitpb.Demand{TrackSid: p.sid}
 	for i := range room.MaxLayers {
-		demand.Layers = append(demand.Layers, &livekitpb.Demand_Layer{Quality: livekitpb.VideoQuality(i), Wanted: m.GetLayers()>>min(i, len(p.track.Layers)-1)&1 != 0})
+		wanted := m.GetLayers()>>min(i, len(p.track.Layers)-1)&1 != 0 || p.track.Scalable && m.GetLayers() != 0
+		demand.Layers = append(demand.Layers, &livekitpb.Demand_Layer{Quality: livekitpb.VideoQuality(i), Wanted: wanted})
 	}
-	demand.Codecs = []*livekitpb.Demand_OfCodec{{Codec: enum.Word(p.track.Codec), Layers: demand.Layers}}
+	demand.Codecs = []*livekitpb.Demand_OfCodec{{Codec: enum.Word(model.Codec(p.track)), Layers: demand.Layers}}
 	ps.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Demand{Demand: demand}})
 }
 

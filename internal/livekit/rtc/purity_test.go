@@ -10,7 +10,7 @@ import (
 	"testing"
 )
 
-// shell has the files that serve HTTP, and give a call its goroutine and its clock.
+// shell has the files that serve HTTP, and give a call its turns and its clock.
 var shell = []string{"hello.go", "join.go", "run.go", "server.go", "socket.go"}
 
 func TestACallReadsNoClockAndNeverWaits(t *testing.T) {

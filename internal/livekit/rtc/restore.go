@@ -73,6 +73,7 @@ func (ps *publications) restore(state *livekitpb.Call) {
 	for _, saved := range state.Publications {
 		p := ps.add(saved.Add, saved.Serial)
 		p.ended, p.silenced, p.watched, p.track.Muted = saved.Ended, saved.Silenced, saved.Published, saved.Muted
+		p.fellBack = saved.FellBack
 		switch i := slices.IndexFunc(ps.roster.Tracks, func(t *signalpb.Track) bool { return ps.owns(t) && ps.meeting.TrackSID(t) == p.sid }); {
 		case i >= 0:
 			p.track = proto.CloneOf(ps.roster.Tracks[i])

@@ -78,6 +78,7 @@ func serverAt(cluster uint32) *Server {
 	s, _ := NewServer(Config{
 		Keys:    func() []token.Key { return []token.Key{{ID: "key", Secret: []byte("secret")}} },
 		Version: func(string) uint32 { return cluster }, Sealer: plainSealer{},
+		CutOff: func(string) bool { return false }, AllBlind: func() bool { return false },
 	})
 	return s
 }
@@ -102,7 +103,18 @@ func (b *bench) open(hello *signalpb.ClientMessage, inbox session.Client) (deleg
 	return b, nil
 }
 
-func newSocket() *socket { return &socket{output: actor.NewMailbox[[]byte]()} }
+// fakeWire keeps what is sent.
+type fakeWire struct{ output *actor.Mailbox[[]byte] }
+
+func (w fakeWire) Queue(head []byte, _ ...[]byte) { w.output.Post(head) }
+func (fakeWire) Flush()                           {}
+func (fakeWire) End([]byte) bool                  { return true }
+func (fakeWire) Ping(func())                      {}
+
+func newSocket() *socket { return &socket{fakeWire{actor.NewMailbox[[]byte]()}} }
+
+// sent returns what has been sent since the last call.
+func (s *socket) sent() [][]byte { return s.wire.(fakeWire).output.Take() }
 
 func newBench(t testing.TB) *bench {
 	b := &bench{TB: t}
@@ -330,7 +342,7 @@ func BenchmarkAnswer(b *testing.B) {
 	call, offer := newBench(b), offerOf(b, "chromium")
 	for b.Loop() {
 		call.takes(offer)
-		call.socket.output.Take()
+		call.socket.sent()
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/actor"
@@ -12,41 +13,69 @@ import (
 	"github.com/lanternwork/lantern/proto/livekitpb"
 )
 
-// This file gives a call its goroutine and its clock.
+// This file gives a call its turns and its clock. A call has no goroutine, since waking one costs more than most steps.
 
-// run calls begin, and then serves the call until it ends.
-func (c *call) run(begin func()) {
-	defer c.finish()
-	next := c.step(time.Now(), begin, c.keepTicking)
-	if c.socket != nil {
-		go c.listen(c.socket)
+// runner lets one goroutine at a time step a call.
+type runner struct {
+	*call
+	sid string
+	mu  sync.Mutex
+	// alarm is set for due.
+	alarm *time.Timer
+	due   time.Time
+}
+
+// run calls begin, and has the call served from then on. The listener is nil if the client has gone.
+func (s *Server) run(c *call, l *listener, begin func()) {
+	r := &runner{call: c}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	c.wake = s.Task(func() { r.do() })
+	r.alarm = time.AfterFunc(tick, c.wake)
+	for _, conn := range c.connections() {
+		conn.session.OnReady(c.wake)
 	}
-	alarm := time.NewTimer(tick)
-	defer alarm.Stop()
-	for set := (time.Time{}); c.ending == nil; next = c.step(time.Now(), c.mail.Take()...) {
-		if !next.After(c.now) {
-			continue
-		}
-		if !next.Equal(set) {
-			set = next
-			alarm.Reset(time.Until(next))
-		}
-		select {
-		case <-c.up.session.Ready():
-		case <-c.down.session.Ready():
-		case <-c.mail.Filled:
-		case <-alarm.C:
-			set = time.Time{}
-		}
+	s.add(r)
+	r.turn(begin, c.keepTicking)
+	if l != nil {
+		l.start(r)
 	}
 }
 
-// finish also keeps a panic to the call that has caused it.
-func (c *call) finish() {
-	if cause := recover(); cause != nil {
-		slog.Error("call failed", "protocol", "livekit", "room", c.meeting.Name, "error", actor.Panicked(cause))
-		c.end(rejoin(livekitpb.DisconnectReason_STATE_MISMATCH, "the gateway has a bug"))
+// do takes a step with some inputs, and reports whether it has. It has not if the call is over.
+func (r *runner) do(inputs ...func()) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ending != nil {
+		return false
 	}
+	r.turn(append(r.mail.Take(), inputs...)...)
+	return true
+}
+
+// turn needs the lock. It keeps a panic to the call that has caused it.
+func (r *runner) turn(inputs ...func()) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			slog.Error("call failed", "protocol", "livekit", "room", r.meeting.Name, "error", actor.Panicked(cause))
+			r.end(rejoin(livekitpb.DisconnectReason_STATE_MISMATCH, "the gateway has a bug"))
+		}
+		if r.ending != nil {
+			r.finish()
+		}
+	}()
+	switch next := r.step(time.Now(), inputs...); {
+	case !next.After(r.now):
+		r.wake()
+	case !next.Equal(r.due):
+		r.due = next
+		r.alarm.Reset(next.Sub(r.now))
+	}
+}
+
+func (r *runner) finish() {
+	c := r.call
+	r.alarm.Stop()
 	level := slog.LevelDebug
 	if c.ending.next == livekitpb.Leave_NEXT_REJOIN || c.ending.reason == livekitpb.DisconnectReason_JOIN_FAILURE {
 		level = slog.LevelInfo
@@ -61,52 +90,14 @@ func (c *call) finish() {
 	c.socket.close()
 	c.cancel()
 	calls.Dec()
-	c.handover.linger(c.session)
-	for _, conn := range c.connections() {
-		// An evicted session collects messages until her next one replaces it.
-		conn.close(c.ending.moved || conn == c.up && (c.eviction.told || c.hello.isBot() && !c.left))
-	}
-	if c.socket != nil {
-		<-c.socket.flushed
-	}
-}
-
-// do has the call's goroutine run f, and reports whether it has. It has not if the call is over.
-func (c *call) do(f func()) bool {
-	done := make(chan struct{})
-	c.input(func() {
-		f()
-		close(done)
-	})
-	select {
-	case <-done:
-		return true
-	case <-c.ctx.Done():
-		return false
-	}
-}
-
-// listen passes a socket's messages to the call, which must have been given that socket first.
-func (c *call) listen(sock *socket) {
-	for {
-		m, size, err := sock.read()
-		if err != nil {
-			break
+	go func() {
+		c.handover.linger(c.session)
+		for _, conn := range c.connections() {
+			// An evicted session collects messages until her next one replaces it.
+			conn.close(c.ending.moved || conn == c.up && (c.eviction.told || c.hello.isBot() && !c.left))
 		}
-		c.session.Pace(c.ctx, size/signalDiscount)
-		c.do(func() {
-			if c.socket == sock {
-				c.fromClient(m)
-				c.negotiator.sendAnswer()
-			}
-		})
-	}
-	sock.close()
-	c.input(func() {
-		if c.socket == sock {
-			c.socket = nil
-		}
-	})
+		c.server.remove(r)
+	}()
 }
 
 // takeOver returns once there is a call, or can be none.

@@ -19,7 +19,12 @@ type sequencer struct {
 	last       uint32
 	early      map[uint32]*livekitpb.DataPacket
 	earlyBytes int
+	// restart is nil unless the client has restarted its association.
+	restart *livekitpb.Restart
 }
+
+// inDoubt reports that the next packet may have been lost in a restart.
+func (s *sequencer) inDoubt() bool { return s.restart != nil && s.restart.Sequence == s.last }
 
 func (s *sequencer) isCopy(packet *livekitpb.DataPacket) bool {
 	number := packet.GetSequence()
@@ -34,7 +39,7 @@ func (s *sequencer) take(packet *livekitpb.DataPacket) (due []*livekitpb.DataPac
 		return []*livekitpb.DataPacket{packet}
 	case s.isCopy(packet):
 		return nil
-	case s.last == 0: // A client may count on from an earlier call.
+	case s.last == 0 && !s.inDoubt(): // A client may count on from an earlier call.
 		s.last = number - 1
 	}
 	if s.early == nil {
@@ -44,10 +49,14 @@ func (s *sequencer) take(packet *livekitpb.DataPacket) (due []*livekitpb.DataPac
 	for s.early[s.last+1] != nil {
 		due = append(due, s.release(s.last+1))
 	}
-	if len(s.early) > maxEarlyPackets || s.earlyBytes > maxEarlyBytes {
+	if s.full() && !s.inDoubt() {
 		return append(due, s.skip()...)
 	}
 	return due
+}
+
+func (s *sequencer) full() bool {
+	return len(s.early) > maxEarlyPackets || s.earlyBytes > maxEarlyBytes
 }
 
 // skip gives up on every gap, and returns what has waited behind them.

@@ -34,6 +34,8 @@ const (
 	notedRefusals, refusalMemory = 100, 5 * time.Second
 	// A stopping gateway sends one client away in each evictionGap, but takes no longer than evictionSpread over it.
 	evictionGap, evictionSpread = 2 * time.Millisecond, time.Second
+	// It looks every stopPoll whether they have gone, and at last gives its sockets lastWordsWait to run empty.
+	stopPoll, lastWordsWait = 10 * time.Millisecond, time.Second
 )
 
 // Config is the rest of the gateway.
@@ -52,10 +54,16 @@ type Config struct {
 	Version func(room string) uint32
 	// Isolated reports that other gateways reach the store, and this one does not.
 	Isolated func() bool
+	// CutOff reports that this gateway sends a room's clients away, since another may reach its shard.
+	CutOff func(room string) bool
+	// AllBlind is the store's word that no gateway reaches any worker.
+	AllBlind func() bool
 	// JobLost reports that a room has no job with a holder.
 	JobLost func(room string, holder uint64) bool
 	// Hold counts a request's connection as a client's, until it is closed.
 	Hold func(*http.Request) (closed func())
+	// Task returns a function that has serve called soon, and never waits for it.
+	Task func(serve func()) (wake func())
 }
 
 // Server has a gateway's calls.
@@ -65,18 +73,25 @@ type Server struct {
 	noteLimit *rate.Limiter
 	// refusals has the errors of recent joins, by token.
 	refusals sync.Map
+	people   people
+	// listeners has each open socket's as a key.
+	listeners sync.Map
 
 	mu sync.Mutex
 	// calls has the newest of those that are running for each participant's sid.
-	calls    map[string]*call
-	running  map[*call]bool
+	calls    map[string]*runner
+	running  map[*runner]bool
 	stopping bool
 }
 
 // NewServer makes the certificate that all of the gateway's calls use.
 func NewServer(cfg Config) (*Server, error) {
-	dtls, err := handshake.NewServer(func() func() { return func() {} })
-	return &Server{Config: cfg, dtls: dtls, noteLimit: rate.NewLimiter(notedRefusals, notedRefusals), calls: map[string]*call{}, running: map[*call]bool{}}, err
+	dtls, err := newDTLS()
+	return &Server{Config: cfg, dtls: dtls, noteLimit: rate.NewLimiter(notedRefusals, notedRefusals), calls: map[string]*runner{}, running: map[*runner]bool{}}, err
+}
+
+func newDTLS() (*handshake.Server, error) {
+	return handshake.NewServer(func() func() { return func() {} })
 }
 
 // Register adds /rtc and what lies under it.
@@ -155,37 +170,47 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request) error {
 		}
 		return err
 	}
-	sock := s.accept(w, r)
-	go s.run(c, func() { c.welcome(sock) })
+	if l := s.accept(w, r); l != nil {
+		s.run(c, l, func() { c.welcome(l.socket) })
+	} else {
+		s.run(c, nil, func() { c.welcome(nil) })
+	}
 	return nil
 }
 
 // resume goes on with a call that is here, or else takes it over. A client whose call can be neither must join again.
 func (s *Server) resume(w http.ResponseWriter, r *http.Request, h *hello) {
-	sock := s.accept(w, r)
-	if sock == nil {
+	l := s.accept(w, r)
+	if l == nil {
 		return
 	}
+	sock := l.socket
 	s.mu.Lock()
 	c := s.calls[h.GetParticipantSid()]
 	s.mu.Unlock()
 	hers := c != nil && c.hello.claims.Subject == h.claims.Subject && c.hello.claims.Video.Room == h.claims.Video.Room
 	if hers && c.do(func() { c.resume(sock, h) }) {
 		resumedHere.Inc()
-		go c.listen(sock)
+		l.start(c)
 		return
 	}
 	t, err := s.takeOver(r, h)
 	if err == nil {
-		go s.run(t.call, func() { t.begin(sock) })
+		s.run(t.call, l, func() { t.begin(sock) })
 		return
 	}
 	resumesLost.Inc()
 	if s.noteLimit.Allow() {
 		slog.Info("resume failed", "protocol", "livekit", "room", h.claims.Video.Room, "identity", h.claims.Subject, "why", err)
 	}
+	s.turnAway(sock, h, err)
+	l.start(nil)
+}
+
+// turnAway answers a resume that has failed.
+func (s *Server) turnAway(sock *socket, h *hello, err error) {
 	switch {
-	case errors.Is(err, context.DeadlineExceeded): // With no word, a client tries again.
+	case errors.Is(err, context.DeadlineExceeded) || s.sendsOn(h, err): // With no word, a client tries again.
 	case h.isBot() && s.JobLost(h.claims.Video.Room, h.claims.Job): // It would try to join for most of a minute.
 		sock.send(stop(livekitpb.DisconnectReason_CONNECTION_TIMEOUT, "").message())
 	default:
@@ -194,27 +219,36 @@ func (s *Server) resume(w http.ResponseWriter, r *http.Request, h *hello) {
 	sock.close()
 }
 
-func (s *Server) run(c *call, begin func()) {
-	sid := c.meeting.ParticipantSID(c.self.GetId())
-	s.mu.Lock()
-	s.calls[sid], s.running[c] = c, true
-	if s.stopping {
-		c.input(c.evict)
-	}
-	s.mu.Unlock()
-	calls.Inc()
-	c.run(begin)
+// sendsOn reports that a session has ended only because this gateway is cut off. The code alone will not do,
+// since a client of a store that has been replaced gets it too, and no gateway has her call.
+func (s *Server) sendsOn(h *hello, err error) bool {
+	refused, ok := errors.AsType[*delegate.RefusedError](err)
+	return ok && refused.Why.GetCode() == signalpb.Error_CODE_RESUME && s.CutOff(h.claims.Video.Room)
+}
+
+func (s *Server) add(r *runner) {
+	r.sid = r.meeting.ParticipantSID(r.self.GetId())
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.running, c)
-	if s.calls[sid] == c {
-		delete(s.calls, sid)
+	s.calls[r.sid], s.running[r] = r, true
+	if s.stopping {
+		r.input(r.evict)
+	}
+	calls.Inc()
+}
+
+func (s *Server) remove(r *runner) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.running, r)
+	if s.calls[r.sid] == r {
+		delete(s.calls, r.sid)
 	}
 }
 
 // Stop sends every client to another gateway, and returns once they have been told or ctx has ended.
 func (s *Server) Stop(ctx context.Context) {
-	remaining := func() []*call {
+	remaining := func() []*runner {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.stopping = true
@@ -226,6 +260,9 @@ func (s *Server) Stop(ctx context.Context) {
 		time.Sleep(min(evictionGap, evictionSpread/time.Duration(len(all))))
 	}
 	for len(remaining()) > 0 && ctx.Err() == nil {
-		time.Sleep(10 * time.Millisecond)
+		time.Sleep(stopPoll)
+	}
+	for began := time.Now(); s.hasSockets() && time.Since(began) < lastWordsWait; {
+		time.Sleep(stopPoll)
 	}
 }

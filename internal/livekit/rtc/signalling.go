@@ -17,10 +17,14 @@ func (c *call) welcome(sock *socket) {
 		return
 	}
 	c.socket = sock
+	codecs := model.Codecs()
+	if c.takesVP9() {
+		codecs = model.Codecs(vp9)
+	}
 	c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Joined{Joined: &livekitpb.Joined{
 		Room: c.news.room(), Self: c.news.describeSelf(), Others: c.news.describeOthers(), IceServers: c.up.iceServers(),
 		Server: model.Server(), ServerVersion: model.Server().GetVersion(), PingIntervalS: pingInterval, PingTimeoutS: pingTimeout,
-		PublishCodecs: model.Codecs(), SubscriberPrimary: c.hello.twoConnections, FastPublish: true,
+		PublishCodecs: codecs, SubscriberPrimary: c.hello.twoConnections, FastPublish: true,
 	}}})
 	c.news.renewToken()
 	c.reportDevice()
@@ -43,7 +47,7 @@ func (c *call) resume(sock *socket, h *hello) {
 	if client := c.hello.GetClient(); client != nil {
 		client.Network = h.GetClient().GetNetwork()
 	}
-	c.messages.repeats, c.mute = c.now.Add(repeatWait), 0
+	c.messages.repeats, c.mute, c.astray = c.now.Add(repeatWait), 0, 0
 	if c.hello.settles() {
 		c.settled = c.now.Add(settleTime)
 	}
@@ -53,6 +57,7 @@ func (c *call) resume(sock *socket, h *hello) {
 	// A client that is told 0 drops all that it has held back. With 1 it loses at most its very first packet.
 	resumed := &livekitpb.Resumed{IceServers: c.up.iceServers(), Server: model.Server(), LastSequence: max(c.messages.order.last, 1)}
 	c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Resumed{Resumed: resumed}})
+	c.renewKeys()
 	c.publications.repeat()
 	c.news.repeat()
 	c.negotiator.repeat()

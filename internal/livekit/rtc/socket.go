@@ -1,16 +1,14 @@
 package rtc
 
 import (
-	"context"
 	"net/http"
-	"sync/atomic"
 	"time"
 
-	"github.com/coder/websocket"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/gateway/session"
+	websocket "github.com/lanternwork/lantern/internal/gateway/socket"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 )
 
@@ -18,82 +16,127 @@ const (
 	// maxSignal holds a browser's offer with a section for every slot, and its last answer.
 	maxSignal = 1 << 20
 	// maxUnsent is in bytes, and above the largest roster.
-	maxUnsent    = 16 << 20
-	writeTimeout = 10 * time.Second
+	maxUnsent = 16 << 20
+	// A socket is read at inputRate bytes a second, whatever its frames hold.
+	inputRate, inputBurst = 256 << 10, 2 * maxSignal
 )
 
+// wire is the sending half of a WebSocket.
+type wire interface {
+	Queue(head []byte, tail ...[]byte)
+	Flush()
+	End(last []byte) bool
+	Ping(answered func())
+}
+
 // socket is a client's WebSocket. Nothing waits for the client to read, and a nil socket drops what it is sent.
-type socket struct {
-	conn *websocket.Conn
-	// output ends with a nil.
-	output *actor.Mailbox[[]byte]
-	unsent atomic.Int64
-	// flushed is closed once nothing more will be written.
-	flushed chan struct{}
-}
-
-// accept returns nil if it has answered with an error.
-func (s *Server) accept(w http.ResponseWriter, r *http.Request) *socket {
-	conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{OriginPatterns: []string{"*"}})
-	if err != nil {
-		return nil
-	}
-	conn.SetReadLimit(maxSignal)
-	sock, closed := &socket{conn: conn, output: actor.NewMailbox[[]byte](), flushed: make(chan struct{})}, s.Hold(r)
-	go func() {
-		sock.write()
-		close(sock.flushed)
-		_ = conn.Close(websocket.StatusNormalClosure, "")
-		closed()
-	}()
-	return sock
-}
-
-func (s *socket) write() {
-	// One timer costs less than a context for each message.
-	stuck := time.AfterFunc(writeTimeout, func() { _ = s.conn.CloseNow() })
-	defer stuck.Stop()
-	for stuck.Stop(); ; stuck.Stop() {
-		<-s.output.Filled
-		for _, message := range s.output.Take() {
-			if message == nil {
-				return
-			}
-			stuck.Reset(writeTimeout)
-			err := s.conn.Write(context.Background(), websocket.MessageBinary, message)
-			if err != nil || s.unsent.Add(-int64(len(message))) > maxUnsent {
-				return
-			}
-		}
-	}
-}
+type socket struct{ wire }
 
 func (s *socket) send(m *livekitpb.ToClient) {
 	if s != nil {
-		encoded := session.Encode(m)
-		s.unsent.Add(int64(len(encoded)))
-		s.output.Post(encoded)
+		s.Queue(session.Encode(m))
+		s.Flush()
 	}
 }
 
 // close comes after all that has been sent.
 func (s *socket) close() {
 	if s != nil {
-		s.output.Post(nil)
+		s.End(nil)
 	}
 }
 
-// ping calls done on a goroutine of its own. It has no deadline, since a ping that is cut short would close the connection.
-func (s *socket) ping(ctx context.Context, done func(answered bool)) {
-	go func() { done(s.conn.Ping(ctx) == nil) }()
+// listener passes a socket's messages to a call. It is the socket's [websocket.Handler].
+type listener struct {
+	server *Server
+	conn   *websocket.Socket
+	socket *socket
+	// runner is nil if the client has been turned away.
+	runner    *runner
+	allowance *rate.Limiter
+	release   func()
 }
 
-// read returns the next message and its size.
-func (s *socket) read() (*livekitpb.FromClient, int, error) {
-	_, encoded, err := s.conn.Read(context.Background())
+// accept returns nil if it has answered with an error. Nothing is read or written until start.
+func (s *Server) accept(w http.ResponseWriter, r *http.Request) *listener {
+	conn, err := websocket.Accept(w, r)
 	if err != nil {
-		return nil, 0, err
+		return nil
 	}
-	m := new(livekitpb.FromClient)
-	return m, len(encoded), proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, m)
+	conn.SetLimits(maxSignal, maxUnsent)
+	l := &listener{server: s, conn: conn, socket: &socket{conn}, allowance: rate.NewLimiter(inputRate, inputBurst), release: s.Hold(r)}
+	s.listeners.Store(l, nil)
+	return l
+}
+
+// start takes the call that has been given the socket, or nil.
+func (l *listener) start(r *runner) {
+	l.runner = r
+	l.conn.Start(l)
+}
+
+func (l *listener) Receive(encoded []byte) (pause time.Duration) {
+	r, m := l.runner, new(livekitpb.FromClient)
+	pause = r.session.Charge(len(encoded) / signalDiscount)
+	if pause > 0 {
+		return pause
+	}
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, m); err != nil {
+		l.Reject(err)
+		return 0
+	}
+	r.do(func() {
+		if r.socket == l.socket {
+			r.fromClient(m)
+			r.negotiator.sendAnswer()
+		}
+	})
+	return 0
+}
+
+func (l *listener) Charge(cost int) (pause time.Duration) {
+	now := time.Now()
+	return l.allowance.ReserveN(now, min(cost, inputBurst)).DelayFrom(now)
+}
+
+func (l *listener) Reject(error) {
+	l.socket.close()
+	l.forget()
+}
+
+func (l *listener) Closed(bool) {
+	l.forget()
+	l.server.listeners.Delete(l)
+	l.release()
+}
+
+func (l *listener) forget() {
+	if r := l.runner; r != nil {
+		r.do(func() {
+			if r.socket == l.socket {
+				r.socket = nil
+			}
+		})
+	}
+}
+
+// Sweep closes the sockets of clients that have stopped reading. It must be called every [websocket.SweepEvery].
+func (s *Server) Sweep(grace time.Duration) {
+	for l := range s.listeners.Range {
+		l.(*listener).conn.Sweep(grace)
+	}
+}
+
+// Close drops every socket without a word.
+func (s *Server) Close() {
+	for l := range s.listeners.Range {
+		l.(*listener).conn.Abandon()
+	}
+}
+
+func (s *Server) hasSockets() bool {
+	for range s.listeners.Range {
+		return true
+	}
+	return false
 }

@@ -58,11 +58,14 @@ type subscriptions struct {
 	revision, caughtUp int
 }
 
+// usualSlots are those that a transport begins with.
+var usualSlots = slices.Concat(slices.Repeat([]slot{{kind: sdp.Video}}, room.MaxVideoSlots), slices.Repeat([]slot{{kind: sdp.Audio}}, room.MaxAudioSlots))
+
 func newSubscriptions(s *participantSession, receiver *delegate.Delegate) *subscriptions {
 	ss := &subscriptions{receiver: receiver, wishes: wishes{
 		participantSession: s, byTrack: map[uint32]wish{}, talked: map[uint32]int{}, barred: map[uint32]bool{}, orders: map[uint32]bool{}, changed: true,
 	}}
-	ss.slots = slices.Concat(slices.Repeat([]slot{{kind: sdp.Video}}, room.MaxVideoSlots), slices.Repeat([]slot{{kind: sdp.Audio}}, room.MaxAudioSlots))
+	ss.slots = slices.Clone(usualSlots)
 	ss.takeAddedSlots()
 	return ss
 }
@@ -155,6 +158,13 @@ func (ss *subscriptions) renew() {
 		ss.end(rejoin(livekitpb.DisconnectReason_STATE_MISMATCH, "the client has used up its SSRCs"))
 	} else if ssrcs != nil {
 		ss.confirm(&signalpb.Confirm{Spent: ssrcs})
+	}
+}
+
+// forgetSSRCs is for new keys, whose SSRCs may be lower than the last.
+func (ss *subscriptions) forgetSSRCs() {
+	for i := range ss.slots {
+		ss.slots[i].ssrc = 0
 	}
 }
 
@@ -265,20 +275,21 @@ func (ss *subscriptions) catchUp() {
 	ss.caughtUp = ss.revision
 	ready := true
 	for i := range ss.slots {
-		s, next := &ss.slots[i], &signalpb.Subscription{Slot: uint32(i)}
+		s := &ss.slots[i]
 		if s.track == 0 && s.playing == 0 {
 			continue
 		}
+		var track, layer uint32
 		ready = ready && (s.track == 0 || s.ssrc == ss.ssrc(i) && s.since <= ss.known)
 		if s.playing != 0 && ss.roster.Track(s.playing) == nil {
 			s.playing, s.layer = 0, 0 // The room has cleared the slot by itself.
 			ss.revision++
 		}
 		if t := ss.want(s.track); t != nil && (s.since <= ss.known || s.playing == t.Id) && !ss.byTrack[t.Id].settings.GetDisabled() {
-			next.Track, next.Layer = t.Id, ss.layer(t)
+			track, layer = t.Id, ss.layer(t)
 		}
-		if !s.asking && (next.Track != s.playing || next.Layer != s.layer) {
-			ss.ask(next)
+		if !s.asking && (track != s.playing || layer != s.layer) {
+			ss.ask(&signalpb.Subscription{Slot: uint32(i), Track: track, Layer: layer})
 		}
 	}
 	if route := ss.receiver.Route(); ready && route.GetConfirm() && route != ss.confirmed {

@@ -20,7 +20,7 @@ import (
 
 // told returns what the client has been sent since the last call.
 func (b *bench) told() (all []*livekitpb.ToClient) {
-	for _, encoded := range b.socket.output.Take() {
+	for _, encoded := range b.socket.sent() {
 		m := new(livekitpb.ToClient)
 		if err := proto.Unmarshal(encoded, m); err != nil {
 			b.Fatal(err)
@@ -155,3 +155,37 @@ func TestAnOrderHoldsThroughAResumeUntilTheClientChooses(t *testing.T) {
 }
 
 var ufragLine = regexp.MustCompile(`ice-ufrag:(\S+)`)
+
+// The Rust SDK never negotiates again if it is asked to just as it has applied an answer.
+func TestTheRustSDKIsAskedForAnOfferAheadOfAnAnswerOrWellAfterIt(t *testing.T) {
+	b := newBench(t)
+	b.hello.Client = &livekitpb.Hello_Client{Sdk: int32(slices.Index(sdks, "node"))}
+	negotiation := func() (order string) {
+		for _, m := range b.told() {
+			if m.GetAnswer() != nil {
+				order += "answer "
+			} else if m.GetSectionsWanted() != nil {
+				order += "request "
+			}
+		}
+		return order
+	}
+	publishes := func(track int) {
+		b.roomSays(fmt.Sprintf(`feed{events{published{id:%d participant:1 source:SOURCE_SCREEN codec:CODEC_VP8 layers{}}}}`, track))
+	}
+	for _, step := range []struct {
+		do   func()
+		want string
+	}{
+		{func() { b.takes(offerOf(b, "chromium")) }, "answer "},
+		{func() { publishes(4) }, ""},
+		{func() { b.now = b.now.Add(200 * time.Millisecond); b.settle() }, "request "},
+		{func() { b.takes(offerOf(b, "chromium")) }, "request answer "},
+		{func() { b.takes(offerOf(b, "chromium")) }, "answer "},
+	} {
+		step.do()
+		if got := negotiation(); got != step.want {
+			t.Fatalf("she is sent %q, and not %q", got, step.want)
+		}
+	}
+}

@@ -21,7 +21,7 @@ import (
 const (
 	// askInterval is how often the last gateway is asked for the call. The owner is asked for the session every recallInterval.
 	askInterval, recallInterval = 200 * time.Millisecond, time.Second
-	// The last gateway has slowWait to answer. If it has no session it has absentWait, since it may only be following a handoff.
+	// The last gateway has slowWait to answer. If it has had no session with this owner it has absentWait, since it may only be following a handoff.
 	slowWait, absentWait = 2 * time.Second, 300 * time.Millisecond
 	// takeoverTimeout is under the 15 s for which clients wait for the answer to a resume.
 	takeoverTimeout = 10 * time.Second
@@ -95,11 +95,7 @@ func (t *takeover) step(now time.Time) error {
 	if t.began.IsZero() || main.session.Epoch() != epoch { // The last gateway must find the new owner too.
 		t.began, t.asked, t.recalled = now, time.Time{}, time.Time{}
 	}
-	wait := slowWait
-	if main.has.GetSessions() == 1 {
-		wait = absentWait
-	}
-	if ready && (t.handover != nil || now.Sub(t.began) >= wait) {
+	if ready && (t.handover != nil || now.Sub(t.began) >= patience(main.has)) {
 		return t.build(now)
 	}
 	if t.handover == nil && now.Sub(t.asked) >= askInterval {
@@ -113,6 +109,17 @@ func (t *takeover) step(now time.Time) error {
 		}
 	}
 	return nil
+}
+
+// patience returns how long the last gateway has to answer, by what the owner has said.
+func patience(has *signalpb.Recalled) time.Duration {
+	switch {
+	case has.GetSessions() != 1:
+		return slowWait
+	case has.GetFedThrough() == 0:
+		return absentWait
+	}
+	return 0 // This owner has seen its session end.
 }
 
 func (t *takeover) poll(taken *takenSession) error {
@@ -155,6 +162,7 @@ func (t *takeover) build(now time.Time) error {
 	c.publications.restore(t.state)
 	c.subscriptions.restore(t.state, last.has.GetSubscriptions())
 	c.messages.fencing, c.messages.order.last, c.messages.outbox.decided = true, t.state.Committed, t.state.Committed
+	c.messages.order.restart = t.state.Restart
 	t.restoreDeliveries(summary.Delivered)
 	return nil
 }
@@ -175,7 +183,7 @@ func (t *takeover) restoreDeliveries(from uint64) {
 	}
 }
 
-// begin is the first thing that the call's goroutine does.
+// begin is the call's first input.
 func (t *takeover) begin(sock *socket) {
 	c := t.call
 	if t.handover != nil {
@@ -214,7 +222,8 @@ func (t *takeover) replay() {
 		}
 	}
 	for _, event := range past {
-		if event.GetActor() == c.self.GetId() {
+		ofThisAssociation := event.Position > t.state.Restart.GetPosition() //mutant:marks-since-restart
+		if event.GetActor() == c.self.GetId() && ofThisAssociation {
 			c.messages.noteCommitted(event)
 		}
 	}

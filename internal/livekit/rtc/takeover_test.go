@@ -9,10 +9,12 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
+	"github.com/lanternwork/lantern/internal/gateway/delegate"
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/livekit/access"
 	"github.com/lanternwork/lantern/internal/livekit/model"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -227,6 +229,40 @@ func TestACallOutlastsItsSocketWhileItsChannelsAnswer(t *testing.T) {
 	})
 }
 
+func TestAGatewayThatIsCutOffTellsNobodyToJoinAgain(t *testing.T) {
+	for _, cutOff := range []bool{true, false} {
+		onBench(t, func(b *bench) {
+			b.server = serverAt(version.Current)
+			b.server.CutOff = func(string) bool { return cutOff }
+			evicted, sock := session.Failure(signalpb.Error_CODE_RESUME, "use another"), newSocket()
+			b.server.turnAway(sock, b.hello, &delegate.RefusedError{Why: evicted})
+			if silent := len(sock.sent()) == 0; silent != cutOff {
+				t.Errorf("the gateway is cut off: %v, and leaves a resume unanswered: %v", cutOff, silent)
+			}
+			b.queue(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Closed{Closed: evicted}})
+			b.pass(time.Second)
+			if b.ending == nil || b.ending.moved != cutOff {
+				t.Errorf("the gateway is cut off: %v, and the call's end is %v", cutOff, b.ending)
+			}
+		})
+	}
+}
+
+func TestSilentChannelsEndNoCallWhileNoGatewayReachesAWorker(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.server, b.client.deaf = serverAt(version.Current), true
+		for _, blind := range []bool{true, false} {
+			b.server.AllBlind = func() bool { return blind }
+			for range 4 * deadTicks {
+				b.tick()
+			}
+			if stays := b.ending == nil; stays != blind {
+				t.Fatalf("all gateways are blind: %v, and the call's end is %v", blind, b.ending)
+			}
+		}
+	})
+}
+
 func TestACrashLosesNoPacketOfWhichOnlyTheStartHasCome(t *testing.T) {
 	onBench(t, func(b *bench) {
 		large := strings.Repeat("0123456789", 6000)
@@ -269,7 +305,7 @@ func TestANumberThatIsNeverSentHoldsLaterPacketsUpNoLongerAfterACrash(t *testing
 		next.keepTicking()
 		b.client.sequence++
 		next.sends("cd")
-		if got := next.keepsCommitting(repeatWait + tick); got != "cd" {
+		if got := next.keepsCommitting(11 * time.Second); got != "cd" {
 			t.Errorf("the successor commits %q", got)
 		}
 	})
@@ -377,4 +413,19 @@ func TestACrashDuringARetransmissionCostsUsrsctpNoPacket(t *testing.T) {
 			t.Errorf("the client gets %q", got)
 		}
 	})
+}
+
+func TestASuccessorDoesNotWaitForAGatewayWhoseSessionTheOwnerHasSeenEnd(t *testing.T) {
+	for fedThrough, wait := range map[int]time.Duration{0: 300 * time.Millisecond, 10: 0} {
+		b := newBench(t)
+		b.connect()
+		b.save()
+		next := b.resumesElsewhere(b.lastToken(), func(next *bench) {
+			next.hears(`feed{last:%d}`, next.position)
+			next.hears(`recalled{sessions:1 fed_through:%d transport{} %s}`, fedThrough, benchRoster)
+		})
+		if waited := next.now.Sub(b.now); waited != wait {
+			t.Errorf("fed through %d, it has waited for %v", fedThrough, waited)
+		}
+	}
 }

@@ -84,3 +84,15 @@ func Allocate(budget, audio int, tiles []Tile) (wanted int) {
 	}
 	return wanted
 }
+
+// Needed returns the budget that would give every tile its lowest step, or 0 if none is paused.
+func Needed(audio int, tiles []Tile) int {
+	needed, paused := audio, false
+	for _, t := range tiles {
+		needed, paused = needed+t.price(0), paused || t.Step == Paused
+	}
+	if !paused {
+		return 0
+	}
+	return needed
+}

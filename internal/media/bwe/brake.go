@@ -16,7 +16,7 @@ const (
 	// maxDrain bounds the wait for the queue to drain, and so what a false alarm costs.
 	maxDrain = 200 * time.Millisecond
 	// Video then goes at trialPercent of the surge's rate, and ever faster, until after trialRamp
-	// it has gained that rate again. So a link that really is that slow soon surges again, and on
+	// it has gained that rate again, or doubtfulEstimate if that is more. So a link that really is that slow soon surges again, and on
 	// any other the backlog is gone before the trial is over.
 	trialPercent = 115
 	trialRamp    = 700 * time.Millisecond
@@ -112,7 +112,7 @@ func (b *brake) pace(now time.Duration) int {
 		return 0
 	}
 	ramp := int(100 * max(now-b.drained, 0) / trialRamp)
-	return b.rate / 100 * (trialPercent + ramp*ramp/100)
+	return b.rate/100*trialPercent + max(b.rate, doubtfulEstimate)/100*(ramp*ramp/100)
 }
 
 // release ends a trial, and ignores all that has been sent so far.

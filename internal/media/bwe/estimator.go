@@ -48,12 +48,13 @@ const (
 type Estimator struct {
 	estimate int
 	// granted lags estimate while probes keep passing, so that video rises in one move and does
-	// not buy a keyframe at every step.
+	// not buy a keyframe at every step. A paused tile does not wait for that.
 	granted  int
 	history  history
 	newest   progress // the last arrival that feedback has reported
 	detector detector
 	prober   prober
+	rescue   rescue
 	brake    brake
 	cross    crossTraffic
 	bursts   bursts
@@ -171,10 +172,27 @@ func (e *Estimator) Want(budget int, now time.Duration) {
 	}
 	if e.estimate == 0 || budget <= usable(e.estimate) {
 		e.granted = e.estimate
-	} else if now >= e.prober.next && e.calm(now) {
-		e.busy = min(max(e.busy, now), now+maxDebt/2) // The probe must be able to add to it.
-		e.prober.begin(e.estimate, e.busy-now, now)
+		return
 	}
+	// Sound alone may keep a backlog here, so a rescue waits only for the bottleneck.
+	unused, drained := now-e.busy > rescueSpacing, e.newest.delay()-e.detector.base <= shortQueue
+	rescues := e.rescue.due(e.spilled, now) && now >= e.brake.end && (unused || drained)
+	if !rescues && (now < e.prober.next || !e.calm(now)) {
+		return
+	}
+	percent := probePercent
+	e.rescue.probing = rescues
+	if rescues {
+		percent, e.rescue.next = e.rescue.percent(e.estimate), now+rescueSpacing
+	}
+	e.busy = min(max(e.busy, now), now+maxDebt/2) // The probe must be able to add to it.
+	e.prober.begin(e.estimate, percent, e.busy-now, now)
+}
+
+// Need says what budget would leave no tile paused, or 0 if none is. It reports whether Want should be called more often for now.
+func (e *Estimator) Need(budget int, now time.Duration) (urgent bool) {
+	e.rescue.need(budget/usablePercent*sparePercent, now)
+	return budget > 0 && now < e.rescue.until
 }
 
 // Blank says that the estimate leaves the viewer no picture at all. A jam can look just like a
@@ -239,9 +257,12 @@ func (e *Estimator) Feedback(p feedback.Packet, now time.Duration) bool {
 			if rate > e.estimate/100*newsPercent {
 				e.estimate = min(rate, maxEstimate)
 			}
-			if e.prober.wait > 0 {
+			passed := e.prober.wait == 0
+			e.rescue.ended(passed, e.prober.queued(), now)
+			if !passed || e.rescue.needed > 0 {
 				e.granted = e.estimate
-			} else {
+			}
+			if passed {
 				e.busy = min(e.busy, now)
 			}
 		}
@@ -274,6 +295,7 @@ func (e *Estimator) overloaded(s surge, at progress, now time.Duration) {
 	// A policer has no queue, and always passes its rate. To take a jam for one would leave tiles paused long after it.
 	jammed := capacity <= minEstimate || capacity < doubtfulEstimate && at.delay()-e.detector.base > longQueue
 	e.prober.overloaded(s.spilled && capacity < e.Budget() && !jammed, now)
+	e.rescue.overloaded(capacity, now)
 	before, least := cmp.Or(e.estimate, maxEstimate), 0
 	if !s.spilled && now-e.spilled > standingFor && now-e.cut > confirmWithin || at.deliveredSince(s.since) > copingPercent {
 		least = min(before, doubtfulEstimate)

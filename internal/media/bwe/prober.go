@@ -27,6 +27,7 @@ const (
 // prober decides when to look for more capacity, and reads the answer.
 type prober struct {
 	rate          int // of the probe that awaits its answer, or 0
+	percent       int // that rate, as a share of the estimate
 	start, length time.Duration
 	backlog       time.Duration // the pacer's, at the start
 	latest        time.Duration // when its last packet so far was sent
@@ -41,10 +42,10 @@ type prober struct {
 }
 
 // begin starts a probe. It replaces one whose feedback never came.
-func (p *prober) begin(estimate int, backlog, now time.Duration) {
-	p.rate, p.start, p.backlog, p.answered = estimate/100*probePercent, now, backlog, false
+func (p *prober) begin(estimate, percent int, backlog, now time.Duration) {
+	p.rate, p.percent, p.start, p.backlog, p.answered = estimate/100*percent, percent, now, backlog, false
 	p.next, p.length = now+feedbackTimeout, probeLength
-	if estimate >= fastLink {
+	if estimate >= fastLink || percent > 2*probePercent {
 		p.length = shortProbe
 	}
 }
@@ -59,7 +60,7 @@ func (p *prober) sending(now time.Duration) bool { return p.rate > 0 && now-p.st
 
 // allowance returns how far the probe may run ahead of the estimate.
 func (p *prober) allowance(now time.Duration) time.Duration {
-	return p.backlog + (now-p.start)*(probePercent-100)/100
+	return p.backlog + (now-p.start)*time.Duration(p.percent-100)/100
 }
 
 // observe takes each newly reported arrival, and returns what a probe proved once it is over.
@@ -86,7 +87,7 @@ func (p *prober) observe(at progress, shared bool, now time.Duration) (rate int,
 	}
 	// A slow probe is a dozen packets, and one more or less says nothing against a link that kept up.
 	keptUp := p.last.lost == p.first.lost && p.last.arrived-p.first.arrived <= span+noise
-	if rate >= p.rate/100*passPercent || keptUp && rate > p.rate/probePercent*newsPercent {
+	if rate >= p.rate/100*passPercent || keptUp && rate > p.rate/p.percent*newsPercent {
 		p.wait, p.passed = 0, now
 	} else {
 		rate = rate / 100 * measuredPercent
@@ -98,6 +99,9 @@ func (p *prober) observe(at progress, shared bool, now time.Duration) (rate int,
 	}
 	return rate, true
 }
+
+// queued reports that the last probe has met a queue.
+func (p *prober) queued() bool { return p.last.delay()-p.first.delay() > busyQueue }
 
 // overloaded abandons any probe, and gives the queue time to drain before the next.
 func (p *prober) overloaded(cut bool, now time.Duration) {

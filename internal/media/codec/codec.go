@@ -28,6 +28,10 @@ type Info struct {
 	// Start marks a frame's first packet, where the codec tells. Sync says
 	// that the frame's temporal layer can be joined here, from the one below it.
 	Start, Sync bool
+	// Spatial is the frame's spatial layer in VP9, and End marks the last packet of that layer's frame.
+	// Supports says that the picture's higher spatial layers may depend on it.
+	Spatial       uint8
+	End, Supports bool
 	// Units is what an H.264 payload holds.
 	Units Units
 

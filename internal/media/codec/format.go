@@ -10,6 +10,8 @@ type Format struct {
 	Numbered bool
 	// RefersByNumber says that a frame names those that it depends on by their picture ids. Dropped frames must then leave their gaps.
 	RefersByNumber bool
+	// Scalable says that one stream can have several spatial layers.
+	Scalable bool
 	// HasParameterSets says that a keyframe may depend on ParameterSets from long before it.
 	HasParameterSets bool
 	// DropsPadding says that viewers must not be sent the publisher's padding. Without counters
@@ -61,7 +63,7 @@ func newFormat(codec signalpb.Codec) Format {
 	case signalpb.Codec_CODEC_VP8:
 		f.Numbered, f.Inspect, f.Normalize = true, inspectVP8, Widen
 	case signalpb.Codec_CODEC_VP9:
-		f.Numbered, f.RefersByNumber, f.Inspect, f.Normalize = true, true, inspectVP9, widenVP9
+		f.Numbered, f.RefersByNumber, f.Scalable, f.Inspect, f.Normalize = true, true, true, inspectVP9, widenVP9
 	case signalpb.Codec_CODEC_H264:
 		f.HasParameterSets, f.DropsPadding, f.Inspect, f.Grow, f.MayReorder = true, true, inspectH264, GrowLastUnit, BeginsBFrame
 	case signalpb.Codec_CODEC_AV1:

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// reorderGrace is how long a hole may be mere reordering.
-	reorderGrace = 5 * time.Millisecond
+	// reorderGrace is how long a hole may be mere reordering. A stream that has kept its order for orderSpan gets none.
+	reorderGrace, orderSpan = 5 * time.Millisecond, 2 * time.Second
 	// retryStep is added once more to each wait for a repair, so that a round trip that is
 	// unknown or wrong costs a dozen requests and not hundreds.
 	retryStep = 10 * time.Millisecond
@@ -22,13 +22,15 @@ const (
 type Losses struct {
 	holes []hole // by index; at most maxGap
 	next  uint64 // one past the highest index known, or 0 before the first
+	// orderedSince is when the stream began, or a packet was last overtaken.
+	orderedSince time.Duration
 }
 
 type hole struct {
-	index    uint64
-	since    time.Duration
-	asked    time.Duration
-	requests int
+	index uint64
+	// It is first asked for at due, and was last at asked.
+	since, due, asked time.Duration
+	requests          int
 }
 
 // Observe notes any arrival, repaired ones too. A jump of over 1,000 forgets all holes.
@@ -36,15 +38,26 @@ func (l *Losses) Observe(index uint64, now time.Duration) {
 	switch {
 	case index < l.next:
 		if i, found := l.find(index); found {
+			if now-l.holes[i].since < 2*reorderGrace {
+				l.orderedSince = now
+			}
 			l.holes = slices.Delete(l.holes, i, i+1)
 		}
 		return
 	case l.next == 0 || index-l.next > maxGap:
-		l.holes = l.holes[:0]
+		l.holes, l.orderedSince = l.holes[:0], now
 	case index > l.next:
-		l.add(l.next, index, now)
+		l.add(l.next, index, now, now+l.Grace(now))
 	}
 	l.next = index + 1
+}
+
+// Grace returns how long a hole that has just opened is not asked for.
+func (l *Losses) Grace(now time.Duration) time.Duration {
+	if now-l.orderedSince >= orderSpan {
+		return 0
+	}
+	return reorderGrace
 }
 
 // Expect marks [from, to) as missing and due at once. Only the last 1,000 count.
@@ -52,14 +65,14 @@ func (l *Losses) Expect(from, to uint64, now time.Duration) {
 	if from >= to {
 		return
 	}
-	l.add(max(from, to-min(to, maxGap)), to, now-reorderGrace)
+	l.add(max(from, to-min(to, maxGap)), to, now, now)
 	l.next = max(l.next, to)
 }
 
-func (l *Losses) add(from, to uint64, since time.Duration) {
+func (l *Losses) add(from, to uint64, now, due time.Duration) {
 	for index := from; index < to; index++ {
 		if i, found := l.find(index); !found {
-			l.holes = slices.Insert(l.holes, i, hole{index: index, since: since})
+			l.holes = slices.Insert(l.holes, i, hole{index: index, since: now, due: due})
 		}
 	}
 	l.holes = slices.Delete(l.holes, 0, max(0, len(l.holes)-maxGap))
@@ -98,7 +111,7 @@ func (l *Losses) Due(now, rtt time.Duration, into []uint16) []uint16 {
 		if now-h.since >= timeout {
 			continue
 		}
-		due := h.since + reorderGrace
+		due := h.due
 		if h.requests > 0 {
 			due = h.asked + rtt + time.Duration(h.requests)*retryStep
 		}

@@ -100,9 +100,7 @@ func (m *Member) Commit(progress *logpb.Progress) {
 		s.indexes.Commit(news)
 		s.pictures.committed = pictureMarkOf(news)
 		s.safeLead = min(s.rate.between(0, news.Lead), s.loggedLead)
-		if s.track != nil {
-			s.track.touch()
-		}
+		s.recheck()
 	}
 	for _, news := range progress.Inbound {
 		if in := m.sources.find(news.Ssrc); in != nil && in.labelled {

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	allocateInterval = 250 * time.Millisecond
-	settleTime       = time.Second
+	allocateInterval, urgentAllocateInterval = 250 * time.Millisecond, 50 * time.Millisecond
+	settleTime                               = time.Second
 	// talkerRate is always set aside for a listener, so that a first word finds room.
 	talkerRate = 60_000
 	// The log hears of an estimate once it has moved by this part of itself.
@@ -37,6 +37,8 @@ type downlink struct {
 	// full says that it left no room to send audio twice. Redundancy takes only
 	// what is spare, so that it never costs a tile its layer.
 	full bool
+	// jammed says that an overload has just paused tiles.
+	jammed bool
 	// cramped says that it left none for parity.
 	cramped bool
 	// distance is the least recent round trip, or 0.
@@ -145,7 +147,9 @@ func (d *downlink) allocate(now time.Duration) {
 			all.add(s, ceiling(m.room.shed, s == main), now)
 		}
 	}
-	d.Want(bwe.Allocate(cmp.Or(d.Budget(), math.MaxInt32), d.audioRate, all.tiles), now)
+	wanted := bwe.Allocate(cmp.Or(d.Budget(), math.MaxInt32), d.audioRate, all.tiles)
+	d.noteNeed(bwe.Needed(d.audioRate, all.tiles), now)
+	d.Want(wanted, now)
 	if len(all.tiles) > 0 && !slices.ContainsFunc(all.tiles, func(tile bwe.Tile) bool { return tile.Step != bwe.Paused }) {
 		d.Blank()
 	}
@@ -162,6 +166,25 @@ func (d *downlink) allocate(now time.Duration) {
 	d.full = d.Estimate() > 0 && spare < d.audioRate
 	d.cramped = d.Estimate() > 0 && spare < d.Estimate()/4
 	clear(all.slots)
+}
+
+// noteNeed takes the budget that would leave no tile paused, or 0 if none is.
+func (d *downlink) noteNeed(budget int, now time.Duration) {
+	jamEnded := d.jammed && budget == 0
+	d.jammed = d.Need(budget, now)
+	if d.jammed {
+		d.due = now + urgentAllocateInterval
+	}
+	if !jamEnded {
+		return
+	}
+	// A tile that was not paused may have a hole that its viewer has given up on, and she is slow to ask for a keyframe.
+	for s := range d.member.slots.video() {
+		if s.refusedRepair && s.playing() != nil && !s.track.screen() {
+			s.stuck = true
+			s.track.touch()
+		}
+	}
 }
 
 func (d *downlink) measureAudio(now time.Duration) {

@@ -14,7 +14,7 @@ const (
 	// maxLayerLag is the most by which a publisher's pacer has been seen to leave one layer behind another.
 	maxLayerLag = 150 * time.Millisecond
 	// A publisher's burst is over once she has been silent for burstEnd. Her pacer then waits for some 40 ms.
-	burstEnd = 5 * time.Millisecond
+	burstEnd = 6 * time.Millisecond
 )
 
 // entry returns the keyframe at which the slot should start now, if there is one, and asks for those that it lacks.
@@ -23,9 +23,10 @@ func (s *slot) entry(want, current *layer, now time.Duration) (*layer, *Packet) 
 	t, blank := s.track, current == nil || !current.sending() && want != current
 	// Just after a takeover everybody needs the same keyframe. A short backlog on a thin link is then better than the wait for another.
 	urgent, thin := now-s.member.takenOver() < eagerSpan, s.member.downlink.tight() && !t.still()
-	// A crash fills the publisher's pacer, so a keyframe that has begun may be far from its end.
+	// A crash fills the publisher's pacer, so a keyframe that has begun may be far from its end, and another layer's be whole sooner.
 	takesAnyLayer := blank && !thin
-	wholeOnly := takesAnyLayer && urgent && s.recovering(now) && slices.ContainsFunc(t.layers, (*layer).keyframeIsWhole)
+	hurried := takesAnyLayer && urgent && s.recovering(now)
+	wholeOnly := hurried && slices.ContainsFunc(t.layers, (*layer).keyframeIsWhole)
 
 	for i := range min(max(s.cap.spatial, want.number)+1, len(t.layers)) {
 		l := t.layers[i]
@@ -33,13 +34,17 @@ func (s *slot) entry(want, current *layer, now time.Duration) (*layer, *Packet) 
 			l = t.layers[want.number-i]
 		}
 		key := s.keyframe(l, current, !blank || thin && !urgent, now)
-		if key == nil || wholeOnly && !l.keyframeIsWhole() {
+		mayBeOvertaken := wholeOnly || hurried && len(t.layers) > 1 && now-l.keyArrived < pacerPause
+		if key == nil || mayBeOvertaken && !l.keyframeIsWhole() || hurried && l.number > want.number && !l.wanted() {
 			continue
 		}
 		// Another layer's keyframe that has only just come may be the first of a set. If the pacer has paused, the rest are a burst away.
 		worthNoWait := now-l.keyArrived >= keyframeLive || wholeOnly && now-t.heard >= burstEnd
 		if l == want || l == current || takesAnyLayer && worthNoWait {
 			return l, key
+		}
+		if wholeOnly {
+			t.flushBy(t.heard + burstEnd)
 		}
 	}
 	// A viewer that loses the first packets after a takeover's jump cannot know
@@ -100,7 +105,21 @@ func (s *slot) outruns(want *layer, p *Packet, now time.Duration) bool {
 		return false
 	}
 	newest := want.at(want.next - 1)
-	return newest != nil && p.Captured >= newest.Captured+sameInstant
+	if newest == nil {
+		return false
+	}
+	// A packet that has just been overtaken may be the one that begins the keyframe.
+	overtaken := now < want.gapUntil && want.at(want.gap) == nil
+	if overtaken && p.Captured > newest.Captured-sameInstant {
+		want.track.wait()
+		return true
+	}
+	return p.Captured >= newest.Captured+sameInstant
+}
+
+// wanted reports that some slot here asks for the layer, or for a higher one. A successor has the publisher stop any other at once.
+func (l *layer) wanted() bool {
+	return slices.ContainsFunc(l.track.watchers, func(s *slot) bool { return s.want >= l.number })
 }
 
 func (l *layer) keyframeIsWhole() bool {

@@ -39,7 +39,7 @@ func (r *Room) Pending() bool { return r.backlog.current != nil || len(r.backlog
 
 // touch has a Flush look at the track's slots. Audio needs none, as it is sent on arrival.
 func (t *track) touch() {
-	t.gathering.packets = 0
+	t.gathering.packets, t.gathering.until = 0, 0
 	if b := &t.room.backlog; !t.dirty && len(t.watchers) > 0 && t.rate == videoRate {
 		t.dirty, t.touched = true, 0
 		b.tracks = append(b.tracks, t)

@@ -152,6 +152,9 @@ func (r *Room) Import(state *clusterpb.HandoffState, now time.Duration) {
 	var talkerSlots [speaker.TalkerSlots]uint32
 	copy(talkerSlots[:], state.TalkerSlots)
 	r.speakers.Restore(talkerSlots, now)
+	for id, t := range r.tracks {
+		t.passedOver = !slices.Contains(talkerSlots[:], id)
+	}
 
 	given := make(map[uint32]*clusterpb.MemberState, len(state.Members))
 	for _, from := range state.Members {
@@ -193,7 +196,7 @@ func (m *Member) exportState(now time.Duration) *clusterpb.MemberState {
 		m.acks.send()
 	}
 	state := &clusterpb.MemberState{
-		Participant: m.id, KeyedAt: m.keyedAt, Live: m.live,
+		Participant: m.id, KeyedAt: m.keyedAt, Live: m.live && !m.out.announcement.asked,
 		TransportSequence: m.out.sequence, RoundTrip: int64(m.roundTrip), Downlink: uint32(m.downlink.ownEstimate()),
 		LossyUntil: int64(m.downlink.lossiness.until), ReceivesSince: int64(m.receivesSince),
 	}
@@ -271,6 +274,7 @@ func (s *slot) exportState(now time.Duration) *clusterpb.SlotState {
 				Track: g.layer.track.info.Id, Layer: uint32(g.layer.number), In: g.in, End: g.end, Out: g.out,
 				TimestampOffset: g.offset, Origin: g.origin, Lag: g.lag, Ceiling: g.ceiling, CeilingFrame: g.ceilingFrame, Capped: g.capped, Unused: uint32(g.unused),
 				PictureOffset: uint32(g.picture), BaseOffset: uint32(g.base), Temporal: uint32(g.temporal),
+				Followed: g.followed, NextPicture: uint32(g.nextPicture),
 			})
 		}
 	}
@@ -301,6 +305,7 @@ func (s *slot) importState(state *clusterpb.SlotState) {
 			layer: l, run: l.run, in: g.In, end: g.End, out: g.Out,
 			offset: g.TimestampOffset, origin: g.Origin, lag: g.Lag, ceiling: g.Ceiling, ceilingFrame: g.CeilingFrame, capped: g.Capped, unused: uint8(g.Unused),
 			picture: uint16(g.PictureOffset), base: uint8(g.BaseOffset), temporal: uint8(g.Temporal),
+			followed: g.Followed, nextPicture: uint16(g.NextPicture),
 		})
 	}
 	s.open = state.Open && len(s.segments) > 0
@@ -412,7 +417,7 @@ func (l *layer) importState(state *clusterpb.LayerState, now time.Duration) {
 	l.parameterSets.Restore(state.ParameterSets)
 	for i := state.First; i < state.Next; i++ {
 		// A screen's holes end with its next keyframe.
-		if l.at(i) != nil && (i >= l.key || !t.screen()) {
+		if l.at(i) != nil && (i >= l.key || !t.screen()) && !l.dealt() {
 			l.first = min(l.first, i)
 			l.losses.Observe(i, now)
 		}

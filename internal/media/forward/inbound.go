@@ -57,6 +57,9 @@ type sighting struct {
 }
 
 func resumeInbound(from *logpb.Inbound, now time.Duration) *inbound {
+	if from.Index == 0 && from.TimeUs == 0 { // Its labels have outlasted earlier keys.
+		return &inbound{ssrc: from.Ssrc, mid: from.Mid, rid: from.Rid, rtx: from.Rtx}
+	}
 	logged := sighting{from.Index, from.Timestamp, time.Duration(from.TimeUs) * time.Microsecond}
 	doubt, silentAt := time.Duration(from.DoubtUs)*time.Microsecond, time.Duration(from.StoppedUs)*time.Microsecond
 	offset := time.Duration(from.ClockOffsetUs) * time.Microsecond

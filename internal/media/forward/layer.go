@@ -77,11 +77,12 @@ type layer struct {
 
 // upstream is a layer's side of the dealings with its publisher.
 type upstream struct {
-	in       *inbound
-	timeline timeline
-	clock    clock
-	resync   resync
-	losses   feedback.Losses
+	in        *inbound
+	timeline  timeline
+	clock     clock
+	resync    resync
+	losses    feedback.Losses
+	suspicion suspicion
 	// forsaken is the run's last hole that was given up as the uplink overflowed, or 0.
 	forsaken uint64
 	// first is the index at which the run began, and direct that of the first packet that was not a repair, or 0.
@@ -105,7 +106,7 @@ type upstream struct {
 func (l *layer) restart(run uint64) {
 	l.run, l.next, l.key, l.idr, l.spokenIndex, l.hole, l.inherited, l.handedFrom = run, 0, 0, 0, 0, 0, 0, 0
 	l.timeline, l.clock, l.losses, l.reachDue, l.reach, l.direct, l.continued = timeline{}, clock{}, feedback.Losses{}, 0, 0, 0, false
-	l.forsaken = 0
+	l.forsaken, l.suspicion = 0, suspicion{}
 	for i := range l.cache {
 		l.cache[i].Index = 0
 	}

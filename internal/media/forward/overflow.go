@@ -21,6 +21,8 @@ type overflow struct {
 	usual time.Duration
 	// until is the end of the overflow.
 	until time.Duration
+	// queued says that its newest packet has waited for overflowQueue.
+	queued bool
 }
 
 // keysOnRequest reports that a local track is a camera whose keyframes are cheap to get.
@@ -35,7 +37,8 @@ func (l *layer) watchUplink(p *Packet, now time.Duration) {
 	if p.Marker {
 		o.usual = min(delay, o.usual+delayCreep)
 	}
-	if delay-o.usual < overflowQueue {
+	o.queued = delay-o.usual >= overflowQueue
+	if !o.queued {
 		o.until = 0
 	} else if now >= o.until && p.Index > l.next && t.lacksTooMuch(now) {
 		o.until = now + overflowSpan

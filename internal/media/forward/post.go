@@ -6,17 +6,18 @@ import (
 	"github.com/lanternwork/lantern/internal/media/speaker"
 )
 
-// Post sends a message for the client itself, as a packet of track 0 on a talker slot. A page can read nothing else that a worker sends.
+// Post sends a message for the client itself, as a packet of track 0. A page can read nothing else that a worker sends.
+// It goes on every talker slot, since the client may have left all but one of their SSRCs.
 func (m *Member) Post(message []byte, now time.Duration) {
-	var quietest *slot
-	for number := range speaker.TalkerSlots {
-		s := m.slots.talker(number)
-		if !s.unexpected && !s.indexes.Media().Spent() && (quietest == nil || s.stamped < quietest.stamped) {
-			quietest = s
-		}
+	if !m.live {
+		return
 	}
-	if quietest != nil && m.live {
-		quietest.post(message, now)
+	for number := range speaker.TalkerSlots {
+		if s := m.slots.talker(number); s.unexpected {
+			s.postUnnumbered(message, now)
+		} else {
+			s.post(message, now)
+		}
 	}
 }
 
@@ -26,5 +27,24 @@ func (s *slot) post(message []byte, now time.Duration) {
 		s.split().out++ // The talker goes on behind the message.
 	}
 	m := s.member
-	s.transmit(s.indexes.Media(), at, append(m.out.header(uint8(m.transport.OpusPayloadType), s.timestamp, 0), message...), now)
+	s.transmit(s.indexes.Media(), at, append(m.out.header(uint8(m.transport.OpusPayloadType), s.postStamp(now), 0), message...), now)
+}
+
+// postUnnumbered leaves out the transport-wide sequence number, which may be unknown, and whose loss would count against the downlink.
+func (s *slot) postUnnumbered(message []byte, now time.Duration) {
+	m := s.member
+	packet := append(m.out.bareHeader(uint8(m.transport.OpusPayloadType), s.postStamp(now), 0), message...)
+	if sealed := s.indexes.Media().Seal(s.nextIndex(), packet); sealed != nil {
+		m.out.path.Send(sealed)
+	}
+}
+
+// postStamp repeats the slot's last timestamp. One that has no recent frame starts clockJump behind the room's clock.
+// No talker is later than that, so none is pushed ahead.
+func (s *slot) postStamp(now time.Duration) uint32 {
+	if now-s.stamped > stampMemory {
+		s.stamped = now - clockJump
+		s.timestamp = s.rate.ticks(s.stamped)
+	}
+	return s.timestamp
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // A retransmission to a distant viewer comes too late to hide the loss, so one who loses packets gets parity
-// with her cameras. After a crash any lossy viewer gets it with her first keyframe. See journal/parity.md.
+// with her cameras. After a crash any lossy or distant viewer gets it with her first keyframe. See journal/parity.md.
 
 // distanceCreep is by how much each measurement lets a member's least round trip rise.
 const distanceCreep = 10 * time.Millisecond
@@ -36,23 +36,24 @@ func (d *downlink) noteDistance(sample time.Duration) {
 	d.distance = min(sample, cmp.Or(d.distance, sample)+distanceCreep)
 }
 
-// mayProtect reports that the slot's viewer loses packets and takes parity of a layer, and that nothing is too scarce for it.
-func (s *slot) mayProtect(l *layer, now time.Duration) bool {
+// mayProtect reports that the slot's viewer takes parity of a layer, and that nothing is too scarce for it.
+func (s *slot) mayProtect(l *layer) bool {
 	m, d := s.member, &s.member.downlink
 	// Without picture ids a decoder would wait for a lost parity packet.
-	takes := now < d.lossiness.until && media.TakesParity(m.transport) && l.format.Numbered && !l.track.screen() && s.sealed == nil
-	return takes && !d.cramped && !d.Congested() && m.room.shed == 0 && s.indexes.Media().Ample()
+	takes := media.TakesParity(m.transport) && l.format.Numbered && !l.track.screen() && s.sealed == nil
+	return takes && !d.cramped && !d.Congested() && m.room.shed == 0 && s.indexes.Media().Ample() //mutant:parity-leaves-indexes
 }
 
 // protect returns a packet as it is to be sent under an index: in RED, if parity is to cover it.
 func (s *slot) protect(l *layer, p *Packet, packet []byte, at uint64, now time.Duration) []byte {
 	m := s.member
-	if !s.mayProtect(l, now) || len(p.Payload) == 0 || at < s.indexes.Media().Next() || len(packet) > parity.MaxPacket {
+	lossy, distant := now < m.downlink.lossiness.until, m.downlink.distance >= parity.Distant
+	if !lossy && !distant || len(p.Payload) == 0 {
 		return packet
 	}
-	key := l.at(s.keyIndex)
-	first := s.recovering(now) && now-m.takenOver() < eagerSpan && l == s.keyLayer && key != nil && key.Timestamp == p.Timestamp
-	if !first && m.downlink.distance < parity.Distant {
+	first := s.isFirstKeyframe(l, p, now)
+	fits := at >= s.indexes.Media().Next() && len(packet) <= parity.MaxPacket
+	if needed := first || lossy && distant; !needed || !fits || !s.mayProtect(l) {
 		return packet
 	}
 	if s.protection == nil {
@@ -63,10 +64,20 @@ func (s *slot) protect(l *layer, p *Packet, packet []byte, at uint64, now time.D
 	return parity.Wrap(packet, uint8(m.transport.VideoRedPayloadType))
 }
 
+// isFirstKeyframe reports that p is part of the keyframe at which the slot has started, just after a crash.
+func (s *slot) isFirstKeyframe(l *layer, p *Packet, now time.Duration) bool {
+	if !s.recovering(now) || now-s.member.takenOver() >= eagerSpan || l != s.keyLayer {
+		return false
+	}
+	key := l.at(s.keyIndex)
+	return key != nil && key.Timestamp == p.Timestamp
+}
+
 // sendParity follows a packet that the slot has dealt with.
 func (s *slot) sendParity(p *Packet, now time.Duration) {
 	m, own := s.member, s.protection
-	if own == nil || !p.Marker || !s.open || !own.urgent && !own.Due(now) {
+	if own == nil || !p.Marker || //mutant:parity-between-frames
+		!s.open || !own.urgent && !own.Due(now) {
 		return
 	}
 	own.urgent = false
@@ -87,5 +98,6 @@ func (s *slot) excuseParity(index uint64, now time.Duration) bool {
 	}
 	_, rtx := s.paddingTypes()
 	packet := append(s.member.out.header(rtx, s.timestamp, 0), byte(index>>8), byte(index))
-	return s.transmit(s.indexes.RTX(), s.indexes.RTX().Next(), appendPadding(packet, probePadding), now)
+	stream := s.indexes.RTX() //mutant:parity-excuse-stream
+	return s.transmit(stream, stream.Next(), appendPadding(packet, probePadding), now)
 }

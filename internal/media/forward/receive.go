@@ -282,8 +282,9 @@ func (l *layer) repaired(sequence uint16, p *Packet, now time.Duration) {
 	switch t := l.track; {
 	case l.in != nil && l.in.retransmitting(now) && (l.continued || !l.in.retransmission.continued):
 		l.takeRetransmitted(sequence, p, now)
-	case l.next == 0 || p.Index+l.reach < l.first || l.at(p.Index) != nil:
-	case p.Index > l.next || p.Index == l.next && l.tailTimeout(now) == 0:
+	case l.next == 0 || l.at(p.Index) != nil:
+	case p.Index+l.reach < l.first: //mutant:repair-within-run
+	case p.Index > l.next || p.Index == l.next && l.tailTimeout(now) == 0 && l.suspicion.index != p.Index:
 	case p.Index < l.first && l.clock.captured(p.Timestamp+l.timeline.shift.timestamp, t.rate, false, now) < t.room.started:
 		// It went to an earlier owner, where it may have been muted, or shown long ago.
 		l.losses.Observe(p.Index, now)
@@ -321,49 +322,9 @@ func (l *layer) admit(p *Packet, now time.Duration) {
 		l.losses = feedback.Losses{} // Their repairs would go ahead of the keyframe, which makes them needless.
 	}
 	if !t.audio() {
-		l.losses.Observe(p.Index, now)
-		if l.losses.Missing() > 0 {
-			t.publisher.wake(now)
-		} else if t.screen() {
-			t.publisher.wake(now + pacerPause)
-		}
-		if l.next != 0 && p.Index >= l.next {
-			l.watchUplink(p, now)
-		}
+		l.noteLosses(p, now)
 	}
-	t.room.host.Share(p)
-	t.accept(p, now)
-}
-
-// resendsSafely reports whether a local publisher may be asked for the layer's video again. Without RTX a browser
-// repeats the packet's index, and a new transport-wide number would have that index protect two different packets.
-func (l *layer) resendsSafely() bool {
-	transport := l.track.publisher.transport
-	_, rtx := media.PayloadTypes(transport, l.format.Codec)
-	return rtx != 0 || transport.TransportSequenceExtension == 0 //mutant:nack-only-if-safe
-}
-
-// repair asks the member again for the video packets that are missing.
-func (u *uplink) repair(now time.Duration) {
-	m := u.member
-	scratch := m.room.scratch
-	for _, t := range m.sources.tracks {
-		for _, l := range t.layers {
-			l.replaceForsaken(now)
-			l.askForTail(now)
-			if l.losses.Missing() == 0 || !l.resendsSafely() {
-				continue
-			}
-			m.wake(now)
-			if m.room.swamped {
-				return
-			}
-			scratch.nacks = l.losses.Due(now, m.roundTrip, scratch.nacks[:0])
-			if len(scratch.nacks) > 0 {
-				m.out.sendControl(feedback.AppendNack(m.out.path.Buffer(), 0, l.in.ssrc, scratch.nacks))
-			}
-		}
-	}
+	l.deal(p, now)
 }
 
 func (u *uplink) senderReport(packet feedback.Packet, now time.Duration) {

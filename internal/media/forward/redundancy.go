@@ -128,7 +128,7 @@ func (s *slot) carry(g *segment, p *Packet, now time.Duration) {
 func (s *slot) insert(packet []byte, now time.Duration) bool {
 	sent := s.transmit(s.indexes.Media(), s.segments[len(s.segments)-1].outEnd(), packet, now)
 	if sent {
-		s.split().out++
+		s.split().out++ //mutant:inserted-index
 	}
 	return sent
 }

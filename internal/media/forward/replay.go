@@ -114,11 +114,13 @@ func (l *layer) predatesTurn(p *Packet, now time.Duration) bool {
 	if !m.uplink.inherited || l.in.logged.at == 0 || now-m.connected > eagerSpan {
 		return false
 	}
-	due, turned := now-l.in.lateBy(p.Timestamp, now), min(m.connected+m.roundTrip, m.uplink.began)
+	// The keyframe that answers this owner can be due as soon as the least round trip allows, and a measured one has jitter in it.
+	due := now - l.in.lateBy(p.Timestamp, now)
+	turned := min(m.connected+max(m.roundTrip*3/4, maxEarly), m.uplink.began+maxEarly)
 	direct := l.at(l.direct)
 	ofEarlierFrame := p.Index < l.direct && (direct == nil || direct.Timestamp != p.Timestamp)
 	if p.resent && (l.direct == 0 || ofEarlierFrame) {
-		return due < turned+maxEarly
+		return due < turned
 	}
 	// It has waited in the publisher's pacer, while another layer has gone past it.
 	return due < min(m.room.started, m.uplink.sequences.firstDue)-sameInstant

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/feedback"
@@ -23,6 +24,8 @@ type reporter struct {
 	due    time.Duration
 	// prompt is how many are yet to follow at promptSpacing.
 	prompt int
+	// spareDue is when an idle member is sent one more, or 0. Unlike a prompt one, that leaves due where start has spread it.
+	spareDue time.Duration
 
 	referenceTimes feedback.ReferenceTimes
 }
@@ -35,6 +38,10 @@ func (r *reporter) start(now time.Duration) {
 // service sends the periodic RTCP that is due.
 func (r *reporter) service(now time.Duration) {
 	m := r.member
+	if r.spareDue != 0 && now >= r.spareDue {
+		r.spareDue = 0
+		r.send(now)
+	}
 	if now >= r.due {
 		r.send(now)
 		if !m.quiet(now) {
@@ -52,7 +59,7 @@ func (r *reporter) service(now time.Duration) {
 			}
 		}
 	}
-	m.wake(r.due)
+	m.wake(min(r.due, cmp.Or(r.spareDue, r.due)))
 }
 
 // send sends receiver and sender reports as one compound packet, or as
@@ -120,12 +127,26 @@ func (s *slot) realign(now time.Duration) {
 
 // ReportIfIdle brings the next report forward for a member that is sent no media. It learns by nothing else that a new path carries SRTCP.
 func (m *Member) ReportIfIdle(now time.Duration) {
+	if m.idle() {
+		m.reportNow(now)
+	}
+}
+
+func (m *Member) idle() bool {
 	for s := range m.slots.media() {
 		if s.playing() != nil {
-			return
+			return false
 		}
 	}
-	m.reportNow(now)
+	return true
+}
+
+// planSpare repeats an idle member's first report, once the burst in which that may have been lost is over.
+func (r *reporter) planSpare(now time.Duration) {
+	if m := r.member; m.idle() {
+		r.spareDue = now + promptSpacing
+		m.wake(r.spareDue)
+	}
 }
 
 func (m *Member) reportNow(now time.Duration) {

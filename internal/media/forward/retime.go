@@ -140,8 +140,14 @@ func (s *slot) mayFill(g *segment, p *Packet, now time.Duration) bool {
 	if g.layer.track.heldUp(p, now) {
 		return false
 	}
+	if len(p.Payload) == 0 || p.info.Temporal > g.temporal {
+		return true
+	}
+	if g.pictureIsTaken(p) {
+		return false
+	}
 	stamp := g.stamp(p.Timestamp)
-	if len(p.Payload) == 0 || p.info.Temporal > g.temporal || int32(stamp-s.timestamp) <= 0 {
+	if int32(stamp-s.timestamp) <= 0 {
 		return true
 	}
 	if int32(stamp-s.horizon(now)) > 0 {

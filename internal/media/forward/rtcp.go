@@ -30,14 +30,20 @@ type refresh struct {
 	keyAt, keyCaptured time.Duration
 
 	refreshed, spacing time.Duration
+	// refusedRepair says that the link has had no room for a repair since that keyframe.
+	refusedRepair bool
 	// movedLate says that the slot has just left an SSRC on which it went on after a crash. It plays no instant of that twice.
 	movedLate bool
+
+	firstFlight firstFlight
 }
 
 // responder acts on a member's RTCP, within limits on what that may cost.
 type responder struct {
 	member                    *Member
 	messages, nacked, resends budget
+	// firstFlights says that some slot's may be open.
+	firstFlights bool
 }
 
 func (r *responder) receiveRTCP(datagram []byte, now time.Duration) bool {
@@ -61,6 +67,9 @@ func (r *responder) receiveRTCP(datagram []byte, now time.Duration) bool {
 			r.reportBlocks(packet, now)
 		case feedback.TransportFeedback:
 			m.downlink.transportFeedback(packet, now)
+			if r.firstFlights {
+				r.repairFirstFlights(packet, now)
+			}
 		case feedback.ExtendedReport:
 			m.reporter.referenceTimes.Record(packet, now)
 		case feedback.Nack:
@@ -147,6 +156,7 @@ func (r *responder) nack(packet feedback.Packet, now time.Duration) {
 func (r *responder) repair(s *slot, sequence uint16, now time.Duration) bool {
 	m := r.member
 	if !m.downlink.AdmitRepair(now) || !r.resends.take(1, resendLimit, now) {
+		s.refusedRepair = true
 		return false
 	}
 	if s.resend(sequence, now) {

@@ -35,6 +35,9 @@ type segment struct {
 	// Added to the VP8 counters.
 	picture uint16
 	base    uint8
+	// A segment is followed once the slot has begun anew, with the picture id nextPicture.
+	followed    bool
+	nextPicture uint16
 	// temporal is the highest temporal layer that is sent.
 	temporal uint8
 	// resumed says that it goes on from a failed worker's numbers, of which resumedPicture was added to picture ids.
@@ -73,4 +76,9 @@ func (g *segment) settle(timestamp uint32) {
 
 func (g *segment) pictureOf(p *Packet) uint16 {
 	return (p.info.Picture + g.picture) & codec.PictureMask
+}
+
+// pictureIsTaken reports that a later keyframe, or a frame after it, has the id that a late packet would get.
+func (g *segment) pictureIsTaken(p *Packet) bool {
+	return g.followed && p.info.Numbered() && (g.pictureOf(p)-g.nextPicture)&codec.PictureMask < maxCache
 }

@@ -19,6 +19,8 @@ type announcement struct {
 	sequence uint32
 	// awaited says that a crash left the member with only the log's copy.
 	awaited bool
+	// asked says that the member's slots are silent until its client has named its own copy.
+	asked bool
 }
 
 // Members yields the room's members, in a fixed order.
@@ -70,5 +72,22 @@ func (m *Member) ResumeSequence(announced uint32) {
 	if next := announced + index.TransportJump; m.out.announcement.awaited && announced != 0 && int32(next-m.out.sequence) > 0 {
 		m.out.sequence = next
 	}
-	m.out.announcement.awaited = false
+	m.out.announcement.awaited, m.out.announcement.asked = false, false
+}
+
+// RenewAll stands in for a resume that has not come. The client may know of SSRCs and of a sequence that the log lacks,
+// so every slot waits for a fresh SSRC, which the client confirms together with its sequence.
+func (m *Member) RenewAll() {
+	for s := range m.slots.media() {
+		s.renew()
+	}
+	m.out.announcement.awaited, m.out.announcement.asked = true, true
+}
+
+// ConfirmUnsignalled is Confirm by way of ICE. announced is the highest sequence that the client was told of.
+func (m *Member) ConfirmUnsignalled(ssrcs []uint32, announced uint32) {
+	if m.out.announcement.asked {
+		m.ResumeSequence(announced) //mutant:sequence-by-check
+	}
+	m.Confirm(ssrcs)
 }

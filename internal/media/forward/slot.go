@@ -92,8 +92,13 @@ func (s *slot) watch(t *track, want int) {
 		s.track = t
 		s.stop()
 	}
+	s.recheck()
+}
+
+// recheck has a Flush look at the slot, and so at all that show its track, unless that can have nothing for it.
+func (s *slot) recheck() {
 	// A still screen may have a picture for this viewer, while others wait.
-	if t != nil && (!t.dormant() || t.screen()) {
+	if t := s.track; t != nil && (!t.dormant() || t.screen()) {
 		t.touch()
 	}
 }
@@ -151,7 +156,7 @@ func (s *slot) pump(now time.Duration) {
 			s.openStream(now)
 			s.begin(l, key, now)
 			s.keyLayer, s.keyIndex, s.keyAt, s.stuck, s.abandoned = l, key.Index, now, false, false
-			s.keyCaptured, s.movedLate = key.Captured, false
+			s.keyCaptured, s.movedLate, s.refusedRepair = key.Captured, false, false
 			if key.parameterSets != nil {
 				s.sendParameterSets(key, now)
 			}
@@ -240,6 +245,9 @@ func (s *slot) begin(l *layer, p *Packet, now time.Duration) {
 		layer: l, run: l.run, in: p.Index, end: p.Index, out: s.nextIndex(),
 		picture: s.picture - p.info.Picture, base: s.base - p.info.Base, temporal: s.temporalCap(l),
 	}
+	for i := len(s.segments) - 1; i >= 0 && !s.segments[i].followed; i-- {
+		s.segments[i].followed, s.segments[i].nextPicture = true, s.picture
+	}
 	s.retime(&g, p, s.entrySkew(p, now), now)
 	s.push(g)
 	s.open, s.seen, s.skipped, s.skippedStamp = true, p.Index, 0, p.Timestamp-1
@@ -312,7 +320,7 @@ func (s *slot) advance(p *Packet, now time.Duration) {
 		g = s.split()
 		g.temporal = temporal
 	}
-	if p.info.Temporal > g.temporal || p.parity || len(p.Payload) == 0 && g.layer.format.DropsPadding {
+	if p.info.Temporal > g.temporal || p.parity || len(p.Payload) == 0 && g.layer.dropsPadding() {
 		if p.info.Numbered() && p.Timestamp != s.skippedStamp {
 			s.skippedStamp, s.thinned = p.Timestamp, true
 			if !g.layer.format.RefersByNumber {

@@ -52,7 +52,8 @@ func (all *sources) bind(in *inbound) {
 	in.layer = nil
 	for _, t := range all.tracks {
 		for i, l := range t.layers {
-			if t.info.Mid == in.mid && (len(t.layers) == 1 || t.info.Layers[i].Rid == in.rid) {
+			named := len(t.layers) == 1 || t.info.Layers[i].Rid == in.rid || t.info.Scalable && in.rid == ""
+			if t.info.Mid == in.mid && named && !l.dealt() {
 				in.layer = l
 			}
 		}

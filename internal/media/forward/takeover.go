@@ -66,11 +66,31 @@ func (s *slot) showJump(again bool, now time.Duration) {
 // Arrive notes that the member has begun to send to this owner. If that took long, the keyframes
 // that it was asked for meanwhile went to the last one, so they are asked for afresh.
 func (m *Member) Arrive(now time.Duration) {
+	m.reporter.planSpare(now)
 	for _, t := range m.sources.tracks {
 		for _, l := range t.layers {
 			if l.asks > 0 && now-l.askedSince > eagerSpan { //mutant:ask-on-arrival
 				l.asks, t.awaited, t.lookAfter = 0, now, 0
 				t.wait()
+			}
+		}
+	}
+}
+
+// IsLossyPublisher reports that others wait for the member's media, and that her link has lately lost packets.
+func (m *Member) IsLossyPublisher(now time.Duration) bool {
+	return len(m.sources.tracks) > 0 && now < m.downlink.lossiness.until
+}
+
+// RepeatKeyframeRequests follows a nomination that is sent again. Whatever lost the last one has most likely lost the requests behind it.
+func (m *Member) RepeatKeyframeRequests() {
+	if !m.live || m.uplink.began != 0 {
+		return
+	}
+	for _, t := range m.sources.tracks {
+		for _, l := range t.layers {
+			if l.asks > 0 && l.in != nil && !t.screen() {
+				l.sendKeyframeRequest()
 			}
 		}
 	}

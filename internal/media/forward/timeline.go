@@ -91,7 +91,7 @@ func (t *timeline) forget(n neighbour) {
 func (t *timeline) extend(p *Packet, rate clockRate, indexes uint64, now time.Duration) {
 	id := frameID{p.Timestamp + t.shift.timestamp, (p.info.Picture + t.shift.picture) & codec.PictureMask, p.info.Temporal}
 	ticks := int32(id.timestamp - t.newest.timestamp)
-	if ticks == 0 && rate == videoRate && !t.ended && !p.info.Start {
+	if ticks == 0 && rate == videoRate && !t.ended && (!p.info.Start || p.info.Spatial > 0) {
 		id.temporal = t.newest.temporal
 		if t.numbered {
 			id.picture = t.newest.picture
@@ -192,7 +192,7 @@ func (t *timeline) insert(p *Packet, before, after neighbour) {
 	span := after.timestamp - before.timestamp
 	fits := func(timestamp uint32) bool {
 		since := timestamp - before.timestamp
-		extendsEndedFrame, endsNextFrame := since == 0 && before.ends, since == span && p.endsFrame()
+		extendsEndedFrame, endsNextFrame := since == 0 && before.ends && p.info.Spatial == 0, since == span && p.endsFrame()
 		return since <= span && !extendsEndedFrame && !endsNextFrame
 	}
 	shift, id := t.shift, after.frameID

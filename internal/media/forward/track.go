@@ -167,7 +167,7 @@ func (t *track) accept(p *Packet, now time.Duration) {
 		for _, s := range t.watchers {
 			s.fill(l, p, now)
 		}
-	} else if len(p.Payload) > 0 {
+	} else if len(p.Payload) > 0 && !l.onlySupports(p) {
 		t.noteArrival(now)
 		if now-t.heard > layerTimeout {
 			t.since = now
@@ -187,7 +187,8 @@ func (t *track) speak(l *layer, p *Packet, now time.Duration) {
 	for _, s := range t.watchers {
 		switch {
 		case !s.member.live:
-		case onlyNoise && s.member.transport.GatewayDtls: // LiveKit's clients subscribe to every microphone, in place of talker slots.
+		// LiveKit's clients subscribe to every microphone, in place of talker slots.
+		case onlyNoise && s.member.transport.GatewayDtls: //mutant:noise-only-for-livekit
 			s.stop()
 		default:
 			s.play(l, p, now)
@@ -218,7 +219,8 @@ func (t *track) talk(l *layer, p *Packet, level uint8, now time.Duration) bool {
 			listener := m.live && m.listens && m.id != t.info.Participant
 			if listener && (len(t.watchers) == 0 || !m.slots.pins(t)) && m.mayHear(t) {
 				s := m.slots.talker(talkerSlot)
-				if returns && s.open { // What was passed over must not look lost.
+				// What was passed over must not look lost.
+				if returns && s.open { //mutant:silence-is-no-loss
 					s.stop()
 				}
 				s.play(l, p, now)

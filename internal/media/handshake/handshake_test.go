@@ -17,11 +17,18 @@ import (
 	"github.com/lanternwork/lantern/internal/media/index"
 )
 
-// clientConn is a client's socket. It uses the server's adapter for the methods that do nothing.
+// clientConn is a client's socket.
 type clientConn struct {
-	*handshake
+	net.PacketConn
+	input  *packetio.Buffer
 	server Session
 }
+
+func (c clientConn) Receive(datagram []byte)           { _, _ = c.input.Write(datagram, nil) }
+func (c clientConn) Close() error                      { return c.input.Close() }
+func (c clientConn) LocalAddr() net.Addr               { return &net.UDPAddr{} }
+func (c clientConn) SetReadDeadline(t time.Time) error { return c.input.SetReadDeadline(t) }
+func (c clientConn) SetWriteDeadline(time.Time) error  { return nil }
 
 func (c clientConn) ReadFrom(b []byte) (int, net.Addr, error) {
 	n, _, err := c.input.Read(b, nil)
@@ -49,7 +56,7 @@ func TestAClientGetsTheBestProfileThatItOffers(t *testing.T) {
 			if err != nil || failure != nil {
 				t.Fatal(err, failure)
 			}
-			socket, agreed := clientConn{handshake: &handshake{input: packetio.NewBuffer()}}, make(chan []byte, 1)
+			socket, agreed := clientConn{input: packetio.NewBuffer()}, make(chan []byte, 1)
 			fingerprint := sha256.Sum256(certificate.Certificate[0])
 			socket.server = server.Start(Client{
 				Fingerprint: fingerprint[:], Send: socket.Receive,
@@ -89,7 +96,7 @@ func TestAPassiveClientWithANegativeSerialNumberAgreesKeys(t *testing.T) {
 	encoded := certificate.Certificate[0]
 	// The number follows the version, its own tag and its length. Nobody checks the signature.
 	encoded[bytes.Index(encoded, []byte{0xa0, 3, 2, 1, 2})+7] = 0x90
-	socket, agreed := clientConn{handshake: &handshake{input: packetio.NewBuffer()}}, make(chan []byte, 1)
+	socket, agreed := clientConn{input: packetio.NewBuffer()}, make(chan []byte, 1)
 	fingerprint := sha256.Sum256(encoded)
 	socket.server = server.Start(Client{
 		Fingerprint: fingerprint[:], Passive: true, Send: socket.Receive,
@@ -112,7 +119,7 @@ func TestAPassiveClientWithANegativeSerialNumberAgreesKeys(t *testing.T) {
 	}
 }
 
-// pion parses all that it has been sent again for each datagram.
+// A handshake keeps all that it has been sent.
 func TestAHandshakeThatIsSentTooMuchEndsAtOnce(t *testing.T) {
 	for _, c := range []struct{ datagrams, size int }{{50, 1400}, {200, 25}} {
 		server, err := NewServer(func() func() { return func() {} })

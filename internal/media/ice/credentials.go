@@ -81,8 +81,8 @@ type Credentials struct{ Ufrag, Password string }
 
 const (
 	generationSize = 3
-	// confirmationSize is that of a Confirmation.
-	confirmationSize = 4
+	// confirmationSize is that of a Confirmation in a ufrag.
+	confirmationSize = 10
 	// An ending follows a masked password. Its first digit is zero, which shows that it was unmasked rightly, and its second holds these flags.
 	endingSize           = 2
 	asksDetour, confirms = 1, 2
@@ -94,29 +94,38 @@ type Suffix struct {
 	Generation uint32
 	// Detour asks a standby to pass the check on. An owner ignores it.
 	Detour bool
-	// Confirmation is that of the SSRCs which the client is ready for, or empty.
-	Confirmation string
+	// Confirmation is nil unless the client has no signalling to confirm SSRCs by.
+	Confirmation *Confirmation
 }
 
-// Confirmation sums up a route's SSRCs in a few of ICE's digits.
-func Confirmation(ssrcs []uint32) string {
+// Confirmation says which SSRCs a client is ready for.
+type Confirmation struct {
+	Digest [3]byte
+	// Sequence is the highest transport-wide sequence number in any of the transport's routes.
+	Sequence uint32
+}
+
+// Digest sums up a route's SSRCs.
+func Digest(ssrcs []uint32) [3]byte {
 	all, _ := binary.Append(nil, binary.BigEndian, ssrcs) // It fails only for other types.
 	sum := sha256.Sum256(all)
-	return base64.RawStdEncoding.EncodeToString(sum[:])[:confirmationSize]
+	return [3]byte(sum[:])
 }
 
 // ControlledUfrag returns what a client calls the worker in its checks, to be controlled by it. That tells
-// any worker the client's password, of at most 58 characters.
+// any worker the client's password, of at most 52 characters.
 func ControlledUfrag(worker, client Credentials, s Suffix) string {
 	flags := 0
 	if s.Detour {
 		flags |= asksDetour
 	}
-	if s.Confirmation != "" {
+	secret := []byte(client.Password)
+	if c := s.Confirmation; c != nil {
 		flags |= confirms
+		secret = base64.RawStdEncoding.AppendEncode(secret, binary.BigEndian.AppendUint32(c.Digest[:], c.Sequence))
 	}
 	count := []byte{digits[s.Generation>>12&63], digits[s.Generation>>6&63], digits[s.Generation&63]}
-	secret := append([]byte(client.Password+s.Confirmation), digits[0], digits[flags])
+	secret = append(secret, digits[0], digits[flags])
 	mask(secret, worker.Password, count, []byte(client.Ufrag), 1)
 	return worker.Ufrag + string(count) + string(secret)
 }
@@ -135,7 +144,9 @@ func parseSuffix(text []byte, workerPassword string, clientUfrag []byte) (s Suff
 	flags := strings.IndexByte(digits, ending[1])
 	s.Detour = flags&asksDetour != 0
 	if flags&confirms != 0 {
-		password, s.Confirmation = password[:len(password)-confirmationSize], password[len(password)-confirmationSize:]
+		end := len(password) - confirmationSize
+		b, _ := base64.RawStdEncoding.DecodeString(password[end:]) // mask yields only its digits.
+		password, s.Confirmation = password[:end], &Confirmation{Digest: [3]byte(b), Sequence: binary.BigEndian.Uint32(b[3:])}
 	}
 	return s, password, ending[0] == digits[0] && flags <= asksDetour|confirms
 }

@@ -178,6 +178,14 @@ func TestTheSuffixIsAsTheProtocolSays(t *testing.T) {
 	if got := ControlledUfrag(Credentials{"worker", "secret"}, client, Suffix{Generation: 4097}); got != "workerBABl6e4SD42XOWPhVm+/0mi1Bd1u7" {
 		t.Error(got)
 	}
+	confirming := Suffix{Generation: 4097, Confirmation: &Confirmation{Digest: Digest([]uint32{1, 2}), Sequence: 70_000}}
+	got := ControlledUfrag(Credentials{"worker", "secret"}, client, confirming)
+	if got != "workerBABl6e4SD42XOWPhVm+/0mi1Bd1xwFsahE1budQ" {
+		t.Error(got)
+	}
+	if s, password, ok := parseSuffix([]byte(got[len("worker"):]), "secret", []byte(client.Ufrag)); !ok || password != client.Password || *s.Confirmation != *confirming.Confirmation {
+		t.Errorf("read %v and the password %q", s.Confirmation, password)
+	}
 }
 
 func TestEachTransportHasItsOwnID(t *testing.T) {
@@ -231,6 +239,24 @@ func TestAStandbyRepeatsItsRoutineCheckSeldom(t *testing.T) {
 	}
 }
 
+// A client counts on its standby from the first check that it reads, however late that is.
+func TestAStandbyTakesAFirstAnswerThatAStallHasHeldUp(t *testing.T) {
+	for _, stall := range []time.Duration{700 * time.Millisecond, 5 * time.Second} {
+		b := newBench(t)
+		b.check(1, direct)
+		first := b.checks()
+		b.pass(stall)
+		b.sent = first
+		b.answer(direct)
+		b.pass(KeepAlive+time.Second, direct)
+		b.takeOver(Claim{Epoch: 2, Rank: 1})
+		b.expectPath(direct)
+		if repeats := len(b.pass(150*time.Millisecond)) - 1; repeats < 1 {
+			t.Errorf("after a stall of %v, a lost nomination was not repeated within 150 ms", stall)
+		}
+	}
+}
+
 func TestAClientThatClaimsControlIsCheckedBeforeItIsAnswered(t *testing.T) {
 	b := newBench(t)
 	kinds := func() (all []stun.MessageType) {
@@ -266,6 +292,17 @@ func TestANominationIsRepeatedUntilItIsAnswered(t *testing.T) {
 	}
 	if more := b.pass(time.Minute, direct); len(more) > 0 {
 		t.Errorf("sent %d more checks", len(more))
+	}
+}
+
+func TestARoundTripThatALostCheckHasLengthenedIsPutRight(t *testing.T) {
+	b := newBench(t)
+	b.check(1, direct)
+	b.pass(200 * time.Millisecond)
+	b.pass(KeepAlive+time.Second, direct)
+	b.takeOver(Claim{Epoch: 2, Rank: 1})
+	if got := b.owner.RoundTrip(); got > 10*time.Millisecond {
+		t.Errorf("the round trip is %v", got)
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 	AttrDetour stun.AttrType = 0xc0e8
 	// attrPassedOn is appended by a standby to a controlled client's check, behind the integrity. It only lowers that pair's rank.
 	attrPassedOn stun.AttrType = 0xc0e9
+	// AttrSequence goes with a client's AttrSSRCs, and holds the Sequence of its Confirmation.
+	AttrSequence stun.AttrType = 0xc0ea
 )
 
 // BindingIndication is the type of the message in which a client shows an old owner that proof.
@@ -88,12 +90,16 @@ func (m *Message) Detour() uint64 {
 // AsksDetour reports whether a verified check asks for a detour in its Suffix.
 func (m *Message) AsksDetour() bool { return m.suffix.Detour }
 
-// Confirmation returns that of the SSRCs which a verified check confirms, in its Suffix or its AttrSSRCs. Most have none.
-func (m *Message) Confirmation() string {
-	if ssrcs := m.SSRCs(); ssrcs != nil {
-		return Confirmation(ssrcs)
+// Confirmation returns what a verified message confirms, in its attributes or its Suffix. Most return nil.
+func (m *Message) Confirmation() *Confirmation {
+	ssrcs, sequence := m.SSRCs(), uint32(0)
+	if ssrcs == nil {
+		return m.suffix.Confirmation
 	}
-	return m.suffix.Confirmation
+	if b, _ := m.Get(AttrSequence); len(b) == 4 {
+		sequence = binary.BigEndian.Uint32(b)
+	}
+	return &Confirmation{Digest: Digest(ssrcs), Sequence: sequence}
 }
 
 // PassedOn returns a copy of a controlled client's check that tells the owner of the detour.
@@ -145,4 +151,18 @@ func ParseSSRCs(value []byte) (ssrcs []uint32) {
 		ssrcs = append(ssrcs, binary.BigEndian.Uint32(value))
 	}
 	return ssrcs
+}
+
+// Confirm holds the attributes with which a client confirms SSRCs.
+type Confirm struct {
+	SSRCs    []uint32
+	Sequence uint32
+}
+
+// AddTo implements stun.Setter.
+func (c Confirm) AddTo(m *stun.Message) error {
+	ssrcs, err := binary.Append(nil, binary.BigEndian, c.SSRCs)
+	m.Add(AttrSSRCs, ssrcs)
+	m.Add(AttrSequence, binary.BigEndian.AppendUint32(nil, c.Sequence))
+	return err
 }

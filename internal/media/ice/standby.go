@@ -17,6 +17,8 @@ const (
 	maxPerPerson = 8
 	// dismissalGrace keeps a room's pairs until a takeover has had the time to take them.
 	dismissalGrace = 10 * time.Second
+	// lateAnswer is how long a transport that has never answered is remembered, after its last check was given up.
+	lateAnswer = 10 * time.Second
 	// checksPerTick spreads the checks of clients that came together.
 	checksPerTick = 512
 )
@@ -135,7 +137,7 @@ func (s *Standby) Answered(m *Message, from Path, now time.Duration, send Send) 
 // whose client knows of a later one has been replaced before it could start, and gets none.
 func (s *Standby) Take(id ID, epoch uint64) *Agent {
 	e := s.byID[id]
-	if e == nil || e.epoch > epoch {
+	if e == nil || e.epoch > epoch || e.agent.Due() == 0 {
 		return nil
 	}
 	defer s.forget(e)
@@ -168,9 +170,12 @@ func (s *Standby) Tick(now time.Duration, send Send) {
 			return e.agent == nil
 		}
 		left, e.due = left-1, 0
-		if now < s.rooms[e.id.room()] {
+		if now < s.rooms[e.id.room()] && e.agent.Due() != 0 {
 			e.agent.Tick(now, send)
 			e.due = e.agent.Due()
+			if _, hasAnswered := e.agent.Path(); e.due == 0 && !hasAnswered {
+				e.due = now + lateAnswer
+			}
 		}
 		if e.due == 0 {
 			s.forget(e)

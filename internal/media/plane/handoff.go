@@ -2,6 +2,7 @@ package plane
 
 import (
 	"math"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -40,6 +41,7 @@ func (r *Room) Import(state *clusterpb.HandoffState, previous Link) {
 	r.build(func(part *partition) {
 		part.toPrevious.link = previous
 		part.media.Import(state, now)
+		part.importHandshakes(state.Handshakes)
 	})
 }
 
@@ -72,7 +74,12 @@ func (stopForwarding) begin(part *partition) answering {
 }
 
 func (export) begin(part *partition) answering {
-	return part.encode(part.media.ExportParts(), math.MaxInt)
+	handshakes, parts := part.exportHandshakes(), part.media.ExportParts()
+	return part.encode(func(now time.Duration) (*clusterpb.HandoffState, bool) {
+		piece, more := parts(now)
+		piece.Handshakes, handshakes = handshakes, nil
+		return piece, more
+	}, math.MaxInt)
 }
 
 func (lastHeard) begin(part *partition) answering {

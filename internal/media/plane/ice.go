@@ -79,14 +79,23 @@ func (part *partition) receiveCheck(d *udp.Datagram) {
 	}
 }
 
-// confirmByCheck takes the word of a client with no signalling that it is ready for its newest SSRCs.
-func (p *peer) confirmByCheck(m *ice.Message) {
-	if m.Confirmation() == "" || p.member == nil || p.partition.cut {
-		return
+// confirmByCheck takes the word of a client with no signalling that it is ready for its newest SSRCs. It reports whether that was news.
+func (p *peer) confirmByCheck(m *ice.Message) bool {
+	c := m.Confirmation()
+	if c == nil || p.member == nil || p.partition.cut {
+		return false
 	}
-	if ssrcs, awaited := p.member.SSRCs(); awaited && m.Confirmation() == ice.Confirmation(ssrcs) {
-		p.confirm(ssrcs) //mutant:confirm-by-check
+	ssrcs, awaited := p.member.SSRCs()
+	news := awaited && c.Digest == ice.Digest(ssrcs)
+	if news {
+		p.confirmUnsignalled(ssrcs, c.Sequence) //mutant:confirm-by-check
 	}
+	return news
+}
+
+func (p *peer) confirmUnsignalled(ssrcs []uint32, announced uint32) {
+	p.member.ConfirmUnsignalled(ssrcs, announced)
+	p.partition.Owner.Notify(p.ssrcsChanged())
 }
 
 func (p *peer) verify(m *ice.Message) bool {

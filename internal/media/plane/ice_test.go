@@ -1,6 +1,7 @@
 package plane
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"log/slog"
@@ -34,7 +35,7 @@ type echoSocket struct {
 }
 
 func (s *echoSocket) Queue(to udp.Path, datagram []byte) {
-	s.sent = append(s.sent, udp.Datagram{Data: datagram, From: to.Remote})
+	s.sent = append(s.sent, udp.Datagram{Data: bytes.Clone(datagram), From: to.Remote})
 }
 
 // Only a Binding request that was signed with the password is answered, and lets

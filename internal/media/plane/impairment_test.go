@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/knownbug"
 )
 
 func TestARoomOfTwoPartitionsIsOneRoomThatSuffers(t *testing.T) {
@@ -45,6 +47,22 @@ func TestAWorkerIsImpairedOnlyIfMostOfItsRoomsSuffer(t *testing.T) {
 		if w.impaired(now+time.Second) != c.want || w.impaired(now+impairmentMemory) {
 			t.Errorf("%s: impaired is not %v, or lasts for good", name, c.want)
 		}
+	}
+}
+
+// These counts are from a run on real processes, in which a link outside the machine dropped at the tail of its queue.
+func TestAFullLinkThatAlwaysDropsTheSameVoicesImpairsItsWorker(t *testing.T) {
+	knownbug.Expect(t, "the worker is not impaired")
+	var all tally
+	for _, suffering := range []int{2, 2, 2, 2, 1, 1, 1, 1, 1, 1, 0} {
+		all.add(suffering, 2, true)
+	}
+	w, now := &Plane{}, time.Hour
+	for end := now + impairmentMemory; now < end; now += surveyInterval {
+		w.impairment.judge(all, now)
+	}
+	if !w.impaired(now) {
+		t.Errorf("the worker is not impaired, though %d of its %d people have long suffered", all.people, all.measured)
 	}
 }
 

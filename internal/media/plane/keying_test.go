@@ -25,6 +25,8 @@ func (h *idleHandshakes) Start(handshake.Client) handshake.Session {
 func (*idleHandshakes) Receive([]byte) {}
 func (*idleHandshakes) Cancel()        {}
 
+func (*idleHandshakes) Progress() handshake.Progress { return handshake.Progress{} }
+
 func TestANewTransportDoesNotResetTheLimitOnHandshakes(t *testing.T) {
 	now, handshakes := time.Hour, &idleHandshakes{}
 	plane := New(func() time.Duration { return now }, handshakes, testKeys{})

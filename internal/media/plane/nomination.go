@@ -15,7 +15,8 @@ type Takeover struct {
 	// Proof shows that earlier owners were replaced. Only a crash has one.
 	Proof []byte
 	// AfterOutage says that a store outage has only just ended. Clients may then
-	// know more of their streams than the log does. Each is nominated only at its Peer.ResumeSequence, unless a drain handed it over.
+	// know more of their streams than the log does. Each is nominated only at its Peer.ResumeSequence
+	// or Peer.RenewAll, unless a drain handed it over.
 	AfterOutage bool
 }
 
@@ -28,19 +29,30 @@ func (t Takeover) apply(part *partition) {
 		part.media.DoubtBases()
 	}
 	for _, p := range part.peers {
-		p.handedOver = t.Proof == nil && p.member != nil && p.member.Live()
+		handedOver := t.Proof == nil && p.member != nil && p.member.Live()
+		p.inDoubt = t.AfterOutage && p.member != nil && !handedOver
 		p.announce(true)
+		p.resumeHandshake()
 	}
 	for m := range part.media.Members() {
-		if p := part.peers[m.ID()]; !p.awaitsResume() {
+		if p := part.peers[m.ID()]; !p.inDoubt {
 			p.adopt() //mutant:nominate
 		}
 	}
 }
 
-// awaitsResume reports that the client may know more of its streams than this owner does.
-func (p *peer) awaitsResume() bool {
-	return p.partition.takeover.AfterOutage && !p.handedOver && p.handle.told.Load() == 0
+// RenewAll ends the wait for a resume after an outage. The client is reached in its media instead, and every slot gets a fresh SSRC.
+func (h *Peer) RenewAll() { h.do(renewAll{}) }
+
+type renewAll struct{}
+
+func (renewAll) apply(p *peer) {
+	if p.inDoubt && !p.partition.cut {
+		p.inDoubt = false
+		p.member.RenewAll() //mutant:renew-all
+		p.partition.Owner.Notify(p.ssrcsChanged())
+		p.adopt()
+	}
 }
 
 // adopt takes the peer's agent from the standby, if it has one there, and nominates.
@@ -59,7 +71,9 @@ func (p *peer) adopt() {
 	p.obeyAgent()
 	if p.path.Remote.IsValid() && part.now()-part.takeover.Claimed < StallTimeout { //mutant:late-takeover
 		p.expected = part.clock
-		p.member.MeasureRoundTrip(p.agent.RoundTrip())
+		if measured := p.agent.RoundTrip(); measured != 0 {
+			p.member.MeasureRoundTrip(measured)
+		}
 		p.member.Hear(part.now())
 	}
 }
@@ -67,11 +81,13 @@ func (p *peer) adopt() {
 func (p *peer) own() {
 	part := p.partition
 	var changedSSRCs []uint32
+	var hurried bool
 	if p.member != nil {
 		changedSSRCs = p.member.ChangedSSRCs() //mutant:nominate-rolled
+		hurried = part.takeover.Proof != nil && p.member.IsLossyPublisher(part.now())
 	}
 	p.agent.Own(ice.Claim{
-		Epoch: part.Epoch, Proof: part.takeover.Proof, SSRCs: changedSSRCs,
+		Epoch: part.Epoch, Proof: part.takeover.Proof, SSRCs: changedSSRCs, Hurried: hurried,
 		Rank: p.rank, //mutant:nomination-rank
 	}, part.clock, p.sendSTUN)
 }
@@ -79,7 +95,7 @@ func (p *peer) own() {
 // checkedAsControlling takes an authentic check from a client that wants to be controlled.
 func (p *peer) checkedAsControlling(m *ice.Message, path udp.Path) {
 	if p.agent == nil {
-		if p.awaitsResume() {
+		if p.inDoubt {
 			p.partition.plane.standby.checked(p.partition.loop, m, path)
 			return
 		}
@@ -89,14 +105,19 @@ func (p *peer) checkedAsControlling(m *ice.Message, path udp.Path) {
 	p.expected = p.partition.clock
 	p.agent.Checked(m, icePath(path), p.partition.clock, p.sendSTUN)
 	p.obeyAgent()
-	p.consent(false)
+	// A check that was meant for the standby has crossed the news of the crash, at which its client leaves this path.
+	// She would miss the first keyframes, so media waits for her answer or her restart.
+	crossed := p.partition.takeover.Proof != nil && m.Epoch != 0 && m.Epoch < p.partition.Epoch && !p.handle.Reached()
+	if !crossed {
+		p.consent(false)
+	}
 }
 
 func (p *peer) receiveAnswer(d *udp.Datagram) {
 	m := &p.partition.loop.message
 	if p.agent != nil && m.Parse(d.Data) && p.agent.Answered(m, icePath(d.Path()), p.partition.clock, p.sendSTUN) {
-		if ssrcs := m.SSRCs(); ssrcs != nil && !p.partition.cut {
-			p.confirm(ssrcs)
+		if ssrcs := m.SSRCs(); ssrcs != nil && p.member != nil && !p.partition.cut {
+			p.confirmUnsignalled(ssrcs, m.Confirmation().Sequence)
 		}
 		// A client that has moved on answers an old owner's nomination too, though it does not follow it.
 		// An owner that has the store would have heard by now that it was replaced.
@@ -145,7 +166,11 @@ func (part *partition) repeatChecks() {
 	for _, p := range checking {
 		p.checking = false
 		if p.agent != nil && !p.closed {
+			unanswered := !p.agent.Reached() && part.clock >= p.agent.Due()
 			p.agent.Tick(part.clock, p.sendSTUN) //mutant:repeat-nomination
+			if unanswered && p.member != nil && !part.cut {
+				p.member.RepeatKeyframeRequests()
+			}
 			p.obeyAgent()
 		}
 	}

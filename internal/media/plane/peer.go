@@ -45,8 +45,8 @@ type peer struct {
 	agent *ice.Agent
 	// rank is how many claims its keys have seen.
 	rank uint32
-	// handedOver says that the old owner of a drain was serving the client, and so knew all that it knows.
-	handedOver bool
+	// inDoubt says that the client may know more of its streams than this owner does. It is sent nothing meanwhile.
+	inDoubt bool
 	// checking says that it is in its partition's list of that name.
 	checking bool
 
@@ -81,6 +81,9 @@ func (p *peer) begin(c begin) {
 	now := p.partition.now()
 	p.key(c.logged, c.keys.Derive(), now)
 	p.member.Begin(c.logged, now)
+	if slots := c.logged.Progress.Slots; slots[len(slots)-1].Ssrc == 0 { // Renewed keys leave the SSRCs to the owner.
+		p.partition.Owner.Notify(p.ssrcsChanged())
+	}
 	p.member.GuessRoundTrip(p.roundTrip)
 	p.logAddress()
 	p.keying.session, p.keying.lastFlight = nil, c.lastFlight
@@ -123,8 +126,9 @@ func (p *peer) Buffer() []byte { return p.partition.loop.buffer() }
 
 // Send implements forward.Path.
 func (p *peer) Send(datagram []byte) {
-	if p.path.Remote.IsValid() || p.partition.toPrevious.link != nil {
-		p.sentBytes.add(len(datagram), &p.handle.sentBytes)
+	reachable := p.path.Remote.IsValid() || p.partition.toPrevious.link != nil
+	if reachable && p.sentBytes.add(len(datagram)) {
+		p.sentBytes.tell(&p.handle.sentBytes)
 	}
 	p.send(datagram)
 }
@@ -163,7 +167,9 @@ func (p *peer) receiveMedia(datagram []byte) bool {
 	if !p.member.Receive(datagram, now) {
 		return false
 	}
-	p.receivedBytes.add(len(datagram), &p.handle.receivedBytes)
+	if p.receivedBytes.add(len(datagram)) {
+		p.receivedBytes.tell(&p.handle.receivedBytes)
+	}
 	if now-p.heard >= heardPrecision {
 		p.heard = now
 		p.handle.heard.Store(int64(now))
@@ -173,6 +179,7 @@ func (p *peer) receiveMedia(datagram []byte) bool {
 	if now-p.heardRTP >= heardPrecision && forward.IsRTP(datagram) {
 		p.heardRTP = now
 		p.handle.heardRTP.Store(int64(now))
+		p.handle.room.hearRTP(now)
 	}
 	return true
 }
@@ -218,6 +225,7 @@ func (p *peer) ssrcsChanged() SSRCsChanged {
 
 func (p *peer) resumeSequence(announced uint32) {
 	if p.member != nil {
+		p.inDoubt = false
 		p.member.ResumeSequence(announced)
 		p.announceSequence()
 		p.adopt()

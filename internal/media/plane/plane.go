@@ -59,6 +59,8 @@ type Plane struct {
 	delay      delay
 	triage     triage
 	impairment impairment
+
+	streamStarts atomic.Uint64
 }
 
 // Handshaker agrees SRTP keys with clients. It is a handshake.Server, except in simulations.

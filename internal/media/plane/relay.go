@@ -40,6 +40,8 @@ func (c fromPrevious) apply(part *partition) {
 		case p == nil:
 		case len(d.Data) == 0:
 			p.echoed()
+		case isDTLS(d.Data):
+			p.receiveDTLS(d.Data)
 		case p.relay.echoedAfter >= part.toPrevious.stall:
 			p.receiveMedia(d.Data)
 		case p.relay.markedAfter < part.toPrevious.stall:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -34,6 +35,8 @@ type Room struct {
 
 	placements []*placement
 	totals     roomTotals
+	// heardRTP is when any of its people last sent RTP. The loops write it.
+	heardRTP atomic.Int64
 	// transports counts those that it has had.
 	transports uint32
 	// tracks is what a further partition has to be told.

@@ -139,6 +139,8 @@ func (l *Loop) run(ctx context.Context) {
 		switch rest, idle := l.Pass(); {
 		case idle && l.number > 0:
 			alarm.Stop()
+		case idle && l.now < p.pace.awakeUntil.get():
+			alarm.Reset(holdLimit) // A standby is timing a round trip.
 		case idle:
 			alarm.Reset(actor.UntilNext(dozeInterval)) // A worker without rooms may still be a standby.
 		case l.now < p.pace.awakeUntil.get() || rest == 0 || l.number > 0:

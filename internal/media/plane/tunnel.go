@@ -26,6 +26,14 @@ type tunnelEnd struct {
 	// kept has what was sent since keptSince, before any relay had answered.
 	kept      [][]byte
 	keptSince time.Duration
+	// left is the connection that the client had when a check showed an ICE restart, at leftAt.
+	left   tunnel.Client
+	leftAt time.Duration
+}
+
+// overtaken reports that what comes from a connection may have been sent before the client left it.
+func (t *tunnelEnd) overtaken(from tunnel.Client, now time.Duration) bool {
+	return t.leftAt != 0 && from == t.left && now-t.leftAt < nominationQuiet
 }
 
 // UseRelays comes before Listen.
@@ -69,7 +77,7 @@ func (p *peer) receiveTunnelled(d *udp.Datagram) {
 	switch header, packet, _ := tunnel.Parse(d.Data); {
 	case header.Superseded():
 		p.tunnel.flow.Close() // What is still on its way here is taken, for the sake of a drain.
-	case p.awaitsResume() && !p.handle.Transport.Unsignalled:
+	case p.inDoubt && !p.handle.Transport.Unsignalled:
 	case len(packet) == 0:
 		if !p.handle.Reached() {
 			p.follow(header, d.Path())
@@ -84,8 +92,10 @@ func (p *peer) receiveTunnelled(d *udp.Datagram) {
 	case isSTUN(packet):
 		p.checkedThrough(header, d.Path(), packet)
 	case p.receive(packet):
-		p.follow(header, d.Path())
-		p.mediaAt = p.partition.now()
+		if now := p.partition.now(); !p.tunnel.overtaken(header.Client, now) {
+			p.follow(header, d.Path())
+			p.mediaAt = now
+		}
 	case p.movesByDTLS(packet):
 		p.follow(header, d.Path())
 	}
@@ -95,8 +105,18 @@ func (p *peer) receiveTunnelled(d *udp.Datagram) {
 // the client has sent fresh SRTP or SRTCP, only that moves it to another address.
 func (p *peer) checkedThrough(header tunnel.Header, relay udp.Path, packet []byte) {
 	m := &p.partition.loop.message
-	if !m.Parse(packet) || !m.IsCheck() || m.Controlled() || m.ID != p.handle.Transport.ID || !m.Verify(p.handle.passwords...) {
+	if !m.Parse(packet) || !m.IsCheck() || m.ID != p.handle.Transport.ID || !m.Verify(p.handle.passwords...) {
 		return
+	}
+	if m.Controlled() && m.Confirmation() == nil { // A browser behind a relay uses the suffix for nothing else.
+		return
+	}
+	// Only a fresh check can name the SSRCs that are awaited, and a browser sends it by restarting ICE from new sockets.
+	if p.confirmByCheck(m) {
+		p.keying.restarted = p.partition.now()
+		if t := p.tunnel; header.Client != t.header.Client {
+			t.left, t.leftAt = t.header.Client, p.keying.restarted
+		}
 	}
 	nominated, silent := m.Contains(stun.AttrUseCandidate), p.rank == 0 && p.mediaAt == 0 //mutant:fresh-address
 	// The answer goes first, since a client takes nothing before it.

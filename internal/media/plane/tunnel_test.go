@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pion/srtp/v3"
 	"github.com/pion/stun/v4"
 	"google.golang.org/protobuf/proto"
 
@@ -185,6 +186,82 @@ func TestAPacketThatARelayHasCutShortIsReported(t *testing.T) {
 		d.receive(append(d.header(), 0x80, 96, 0, 0, 0, 0, 0, 0, 0, 0, 0, named))
 		if got := d.peer.member.Quality().Flaws.Oversize; got != (named == ssrc) {
 			t.Errorf("after the stub of SSRC %d, the flaw is noted: %v", named, got)
+		}
+	}
+}
+
+// Firefox leaves its old connection at once, and a listener may send no SRTCP for seconds.
+func TestAnICERestartThatConfirmsSSRCsMovesARelayedClientOnce(t *testing.T) {
+	d := takeOverTunnel(Takeover{AfterOutage: true}, restoreKeys)
+	h := d.peer.handle
+	d.peer.partition.post(toPeer{h.transport(), renewAll{}})
+	d.loop.Pass()
+	d.receive(d.header())
+	d.now += seekLimit
+	ssrcs, _ := d.peer.member.SSRCs()
+	for _, step := range []struct {
+		what       string
+		after      time.Duration
+		ssrcs      []uint32
+		from, want byte
+	}{
+		{"a confirmation of other SSRCs", 0, []uint32{1}, 2, 1},
+		{"the one that is awaited", 0, ssrcs, 3, 3},
+		{"a late copy of that", restartWindow, ssrcs, 4, 3},
+	} {
+		check := stun.MustBuild(stun.BindingRequest, stun.NewUsername(h.ufrag+":x"), stun.RawAttribute{Type: stun.AttrUseCandidate},
+			ice.Confirm{SSRCs: step.ssrcs}, stun.NewShortTermIntegrity(h.passwords[0])).Raw
+		header := d.header()
+		header[tunnel.HeaderSize-1] = step.from
+		d.now += step.after
+		d.receive(append(header, check...))
+		if d.peer.address().Port() != uint16(step.want) {
+			t.Errorf("after %s, media goes to %v", step.what, d.peer.address())
+		}
+	}
+}
+
+func TestAReportThatAnICERestartOvertookKeepsNobodyOnHerOldConnection(t *testing.T) {
+	for _, nominatesAtOnce := range []bool{true, false} {
+		d := takeOverTunnel(Takeover{AfterOutage: true}, restoreKeys)
+		h := d.peer.handle
+		d.peer.partition.post(toPeer{h.transport(), renewAll{}})
+		d.loop.Pass()
+		d.receive(d.header())
+		d.now += seekLimit
+		ssrcs, _ := d.peer.member.SSRCs()
+		check := func(nominates bool) {
+			parts := []stun.Setter{stun.BindingRequest, stun.NewUsername(h.ufrag + ":x"), ice.Confirm{SSRCs: ssrcs}}
+			if nominates {
+				parts = append(parts, stun.RawAttribute{Type: stun.AttrUseCandidate})
+			}
+			header := d.header()
+			header[tunnel.HeaderSize-1] = 2
+			d.receive(append(header, stun.MustBuild(append(parts, stun.NewShortTermIntegrity(h.passwords[0]))...).Raw...))
+		}
+		keys, err := srtp.CreateContext(make([]byte, 16), make([]byte, 12), srtp.ProtectionProfileAeadAes128Gcm)
+		if err != nil {
+			t.Fatal(err)
+		}
+		reportOnTheOld := func() {
+			report, err := keys.EncryptRTCP(nil, []byte{0x80, 201, 0, 1, 0, 0, 0, 1}, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			d.receive(append(d.header(), report...))
+		}
+
+		check(nominatesAtOnce)
+		reportOnTheOld()
+		check(!nominatesAtOnce)
+		if d.peer.address().Port() != 2 {
+			t.Errorf("if her first check nominates (%v), media goes to %v", nominatesAtOnce, d.peer.address())
+		}
+		for end := d.now + nominationQuiet; d.now < end; {
+			reportOnTheOld()
+		}
+		if d.peer.address().Port() != 1 {
+			t.Errorf("she has stayed on her old connection, and media goes to %v", d.peer.address())
 		}
 	}
 }

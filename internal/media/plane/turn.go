@@ -120,7 +120,7 @@ func (p *peer) receive(packet []byte) bool {
 			pace.stayAwake(l.now + awakeAfterMedia)
 		}
 		return p.receiveMedia(packet)
-	case first >= 20 && first < 64:
+	case isDTLS(packet):
 		pace.expectMore(l.now)
 		p.receiveDTLS(packet)
 	}

@@ -25,22 +25,24 @@ func (g *Gate) Observe(level uint8, now time.Duration) uint8 {
 	loudness := silence - int(level&0x7f)
 	switch age := now - g.began; {
 	case age >= 2*noiseWindow: // Its sender may send only while somebody talks.
-		g.noise, g.lastNoise, g.began = span{floor: loudness}, span{}, now
+		g.noise, g.lastNoise, g.began = span{floor: loudness}, span{}, now //mutant:gate-starts-open
 	case age >= noiseWindow:
 		g.noise, g.lastNoise, g.began = span{floor: loudness}, g.noise, now
 	}
 	g.noise.floor = min(g.noise.floor, loudness)
 	widest := min(g.noise.floor, g.lastNoise.floor) + noiseSpread
-	least := min(widest, max(g.noise.ceiling, g.lastNoise.ceiling)+aboveNoise, speech)
+	least := min(widest, max(g.noise.ceiling, g.lastNoise.ceiling)+aboveNoise, speech) //mutant:least-voice
 	if loudness < widest {
 		g.noise.ceiling = max(g.noise.ceiling, loudness)
 	}
 	if loudness < max(least, audible) {
 		return silence
 	}
-	g.voiced = now
+	g.voiced = now //mutant:voice-opens-gate
 	return level
 }
 
 // Open reports whether the microphone has lately held more than noise. It stays so for as long as a Selector keeps a silent talker.
-func (g *Gate) Open(now time.Duration) bool { return now-g.voiced < vacateAfter }
+func (g *Gate) Open(now time.Duration) bool {
+	return now-g.voiced < vacateAfter //mutant:gate-lingers
+}

@@ -36,6 +36,8 @@ type Config struct {
 	Director Director
 	// Only is the id of the one track to capture, or 0.
 	Only uint32
+	// AV1 says that the sink takes that codec. Otherwise publishers keep to another while the capture lasts.
+	AV1  bool
 	Sink Sink
 }
 

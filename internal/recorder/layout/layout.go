@@ -18,8 +18,8 @@ const (
 	renameAfter = 3 * time.Second
 	// A layer will do for a tile that enlarges it by no more than stretch.
 	stretch = 1.1
-	// A layer that is oversize times as high as its tile is drawn at half its rate.
-	oversize = 3
+	// A tile is small if smallTiles of them fit above each other.
+	smallTiles = 3
 )
 
 // Tile is one person's place in the picture, or a screen's.
@@ -31,7 +31,7 @@ type Tile struct {
 	Layer int
 	// Speaking marks the speaker among equals.
 	Speaking bool
-	// HalfRate says that every second frame will do. It is for a listener whose camera has no layer near the tile's size, and so costs most to draw.
+	// HalfRate says that every second frame will do. It is for a listener in a small tile.
 	HalfRate bool
 }
 
@@ -171,15 +171,10 @@ func (d *Director) faces(people []*person, places []image.Rectangle) (scene Scen
 	for i, p := range people {
 		tile := tileOf(p, p.camera, places[i])
 		tile.Speaking = p.Id == d.speaker && len(people) > 1
-		tile.HalfRate = p.Id != d.speaker && dwarfs(p.camera, tile)
+		tile.HalfRate = p.Id != d.speaker && smallTiles*tile.Dy() <= d.Canvas.Y
 		scene = append(scene, tile)
 	}
 	return scene
-}
-
-func dwarfs(track *signalpb.Track, tile Tile) bool {
-	layers := track.GetLayers()
-	return len(layers) > 0 && int(layers[tile.Layer].Height) >= oversize*tile.Dy()
 }
 
 func tileOf(p *person, track *signalpb.Track, place image.Rectangle) Tile {

@@ -82,14 +82,13 @@ func TestWhoIsShownAndInWhichLayer(t *testing.T) {
 	expect("a little later", recording.Single, 106, 7000, "Robert:300/2")
 }
 
-func TestOnlyAListenerWithNoFittingLayerIsDrawnAtHalfTheRate(t *testing.T) {
-	d, roster := Director{Canvas: hd}, meeting(9)
-	for _, camera := range []int{1, 3} {
-		roster.Tracks[camera].Layers = roster.Tracks[camera].Layers[2:]
-	}
-	for _, tile := range d.Direct(recording.Grid, roster, 101, time.Now()) {
-		if tile.HalfRate != (tile.Name == "p2") {
-			t.Errorf("%s is drawn at half the rate: %v", tile.Name, tile.HalfRate)
+func TestOnlyListenersInSmallTilesAreDrawnAtHalfTheRate(t *testing.T) {
+	for people, small := range map[uint32]bool{4: false, 9: true} {
+		d := Director{Canvas: hd}
+		for _, tile := range d.Direct(recording.Grid, meeting(people), 101, time.Now()) {
+			if tile.HalfRate != (small && tile.Name != "p1") {
+				t.Errorf("among %d, %s is drawn at half the rate: %v", people, tile.Name, tile.HalfRate)
+			}
 		}
 	}
 }

@@ -80,10 +80,17 @@ func describe(track *signalpb.Track, first *client.Frame) webm.TrackEntry {
 	}
 	// The size is only a hint: it changes with the layer, and decoders read it from each keyframe.
 	top := track.Layers[len(track.Layers)-1]
-	entry.TrackType, entry.CodecID = videoType, "V_VP8"
+	entry.TrackType = videoType
 	entry.Video = &webm.Video{PixelWidth: uint64(cmp.Or(top.Width, 640)), PixelHeight: uint64(cmp.Or(top.Height, 360))}
-	if first.Codec == signalpb.Codec_CODEC_H264 {
+	switch first.Codec {
+	case signalpb.Codec_CODEC_H264:
 		entry.CodecID, entry.CodecPrivate = "V_MPEG4/ISO/AVC", decoderConfiguration(first.Data)
+	case signalpb.Codec_CODEC_AV1:
+		entry.CodecID, entry.CodecPrivate = "V_AV1", av1Configuration(first.Data)
+	case signalpb.Codec_CODEC_VP9:
+		entry.CodecID = "V_VP9"
+	default:
+		entry.CodecID = "V_VP8"
 	}
 	return entry
 }

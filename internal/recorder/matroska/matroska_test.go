@@ -40,9 +40,10 @@ func TestAShortParameterSetDoesNotStopTheRecorder(t *testing.T) {
 }
 
 func FuzzAnyKeyframeGivesAHeaderThatCanBeFinished(f *testing.F) {
-	f.Add([]byte{0, 0, 0, 1, 0x67, 1, 2, 3, 0, 0, 0, 1, 0x68, 0, 0, 0, 1, 0x65})
-	f.Fuzz(func(t *testing.T, data []byte) {
-		frame := &client.Frame{Origin: client.Origin{Video: true, Codec: signalpb.Codec_CODEC_H264}, Keyframe: true, Data: data}
+	f.Add(uint8(signalpb.Codec_CODEC_H264), []byte{0, 0, 0, 1, 0x67, 1, 2, 3, 0, 0, 0, 1, 0x68, 0, 0, 0, 1, 0x65})
+	f.Add(uint8(signalpb.Codec_CODEC_AV1), []byte{0x0e, 0, 4, 0, 0, 0, 0x28})
+	f.Fuzz(func(t *testing.T, codec uint8, data []byte) {
+		frame := &client.Frame{Origin: client.Origin{Video: true, Codec: signalpb.Codec(codec)}, Keyframe: true, Data: data}
 		if _, err := WithDuration(Header(&signalpb.Track{Layers: []*signalpb.Layer{{}}}, frame, time.Now()), time.Hour); err != nil {
 			t.Fatal(err)
 		}

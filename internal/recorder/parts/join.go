@@ -18,34 +18,53 @@ import (
 
 const tracksAtOnce = 8
 
-func (f *finisher) joinTracks(ctx context.Context) ([]*adminpb.RecordedFile, error) {
-	files := map[uint32]*adminpb.RecordedFile{}
-	var joins errgroup.Group
-	joins.SetLimit(tracksAtOnce)
+func (f *finisher) joinTracks(ctx context.Context) (files []*adminpb.RecordedFile, err error) {
+	byTrack := map[uint32][]file{}
 	for _, part := range f.parts {
-		for id, share := range part.Tracks {
-			if files[id] == nil {
-				file := &adminpb.RecordedFile{Name: share.Name, Track: id, Identity: share.Identity, Source: share.Source}
-				if name := recording.PlainName(f.recording.Name); name != "" && id == f.recording.Track {
-					file.Name = name + ".mkv"
-				}
-				files[id] = file
-				joins.Go(func() error { return f.joinTrack(ctx, file) })
-			}
+		for _, r := range slices.SortedFunc(maps.Keys(part.Tracks), run.compare) {
+			share := *part.Tracks[r]
+			share.Name = f.path(partsFolder, part.Name, share.Name)
+			byTrack[r.track] = append(byTrack[r.track], share)
 		}
 	}
-	err := joins.Wait()
-	return slices.SortedFunc(maps.Values(files), func(a, b *adminpb.RecordedFile) int { return cmp.Compare(a.Track, b.Track) }), err
+	var joins errgroup.Group
+	joins.SetLimit(tracksAtOnce)
+	for _, id := range slices.Sorted(maps.Keys(byTrack)) {
+		first := byTrack[id][0]
+		name := trackName(id, first.Identity, first.Source)
+		if id == f.recording.Track {
+			name = cmp.Or(recording.PlainName(f.recording.Name), name)
+		}
+		for number, shares := range splitByCodec(byTrack[id]) {
+			file := &adminpb.RecordedFile{Name: trackFile(name, number), Track: id, Identity: first.Identity, Source: first.Source}
+			files = append(files, file)
+			joins.Go(func() error { return f.joinTrack(ctx, file, shares) })
+		}
+	}
+	return files, joins.Wait()
 }
 
-// joinTrack puts the clusters that each part has of a track behind one header, and fills in the rest of the file's description.
-func (f *finisher) joinTrack(ctx context.Context, described *adminpb.RecordedFile) error {
+// splitByCodec cuts a track's shares wherever its codec changes, since a Matroska track has only one.
+func splitByCodec(shares []file) (groups [][]file) {
+	start, last := 0, file{}
+	for i, share := range shares {
+		if share.Size == 0 {
+			continue
+		}
+		if last.Size > 0 && share.Better != last.Better {
+			groups, start = append(groups, shares[start:i]), i
+		}
+		last = share
+	}
+	return append(groups, shares[start:])
+}
+
+// joinTrack puts the clusters of some shares behind one header, and fills in the rest of the file's description.
+func (f *finisher) joinTrack(ctx context.Context, described *adminpb.RecordedFile, all []file) error {
 	var whole, last file
 	var shares []file
-	for _, part := range f.parts {
-		share := *cmp.Or(part.Tracks[described.Track], &file{})
+	for _, share := range all {
 		described.Holes = append(described.Holes, share.Missing.shown()...)
-		share.Name = f.path(partsFolder, part.Name, share.Name)
 		if share.Size > 0 {
 			share.skip = share.repeats(&last)
 			last, shares = share, append(shares, share)

@@ -7,6 +7,7 @@ package parts
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"path"
 	"slices"
 	"time"
@@ -50,9 +51,9 @@ type manifest struct {
 	// Heard is when the recorder had media. All of it up to Until is stored.
 	Heard spans     `json:"heard"`
 	Until time.Time `json:"until"`
-	// Tracks is for the format tracks, by their ids. Programme is for the others.
-	Tracks    map[uint32]*file `json:"tracks,omitempty"`
-	Programme file             `json:"programme,omitzero"`
+	// Tracks is for the format tracks. Programme is for the others.
+	Tracks    map[run]*file `json:"tracks,omitempty"`
+	Programme file          `json:"programme,omitzero"`
 	// SegmentsMs has the length of each segment, for HLS.
 	SegmentsMs []int64 `json:"segments_ms,omitempty"`
 }
@@ -67,6 +68,29 @@ func (m *manifest) header(name string) []byte {
 	return nil
 }
 
+// run is a stretch of a track in one codec. Only a part's first run of a track can have the number 0, and only in the track's own codec.
+type run struct {
+	track  uint32
+	number int
+}
+
+// MarshalText leaves the number 0 out. A recorder that knows no runs refuses any other, and so cannot finish such a part wrongly.
+func (r run) MarshalText() ([]byte, error) {
+	if r.number == 0 {
+		return fmt.Append(nil, r.track), nil
+	}
+	return fmt.Appendf(nil, "%d-%d", r.track, r.number), nil
+}
+
+func (r *run) UnmarshalText(text []byte) error {
+	_, err := fmt.Sscanf(string(text)+"-0", "%d-%d", &r.track, &r.number)
+	return err
+}
+
+func (r run) compare(other run) int {
+	return cmp.Or(cmp.Compare(r.track, other.track), cmp.Compare(r.number, other.number))
+}
+
 // file is a part's share of a finished file. It may have no bytes, if its track was missing all along.
 type file struct {
 	Name    string `json:"name"`
@@ -77,6 +101,8 @@ type file struct {
 	Identity string `json:"identity,omitempty"`
 	Source   string `json:"source,omitempty"`
 	Header   []byte `json:"header,omitempty"`
+	// Better is the codec that it was sent in, unless that is the track's own.
+	Better string `json:"better,omitempty"`
 	// Tail is the checksum of its frames from the last keyframe on.
 	Tail uint32 `json:"tail,omitempty"`
 	// Seams follow the frames from before the part began, which a new subscriber is sent from a keyframe on.

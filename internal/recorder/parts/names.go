@@ -16,7 +16,15 @@ func roomFolder(room string) string {
 	return fmt.Sprintf("%s_.%x", recording.PlainName(room), sum[:8])
 }
 
-// trackFile differs for any two tracks of a meeting.
-func trackFile(track uint32, identity, source string) string {
-	return fmt.Sprintf("%d-%s-%s.mkv", track, recording.PlainName(identity), source)
+// trackName differs for any two tracks of a meeting.
+func trackName(track uint32, identity, source string) string {
+	return fmt.Sprintf("%d-%s-%s", track, recording.PlainName(identity), source)
+}
+
+// trackFile names one of a track's files, which are counted from 0.
+func trackFile(name string, number int) string {
+	if number == 0 {
+		return name + ".mkv"
+	}
+	return fmt.Sprintf("%s-%d.mkv", name, number+1)
 }

@@ -251,8 +251,8 @@ func FuzzNamesAreSafeAndApart(f *testing.F) {
 	}
 	safe := regexp.MustCompile(`^\w[\w.-]{0,99}$`)
 	f.Fuzz(func(t *testing.T, a, b string) {
-		if a != "" && (!safe.MatchString(roomFolder(a)) || !safe.MatchString(trackFile(1, a, "camera")) || a != b && roomFolder(a) == roomFolder(b)) {
-			t.Errorf("%q gives %q and %q, and %q gives %q", a, roomFolder(a), trackFile(1, a, "camera"), b, roomFolder(b))
+		if a != "" && (!safe.MatchString(roomFolder(a)) || !safe.MatchString(trackName(1, a, "camera")) || a != b && roomFolder(a) == roomFolder(b)) {
+			t.Errorf("%q gives %q and %q, and %q gives %q", a, roomFolder(a), trackName(1, a, "camera"), b, roomFolder(b))
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package parts
 
 import (
+	"cmp"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/lanternwork/lantern/internal/enum"
 	"github.com/lanternwork/lantern/internal/recorder/capture"
 	"github.com/lanternwork/lantern/internal/recorder/matroska"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // flushEvery bounds what a crash of the recorder loses. In a bucket each track costs a request that often.
@@ -17,18 +19,25 @@ const flushEvery = 2 * time.Second
 // maxSeams bounds what a track adds to its manifest.
 const maxSeams = 128
 
-// Tracks is a capture.Sink that gives each track a file in a part.
+// A track may have spareRuns, and one more for each runEvery. Our clients change their codec at most three times in 20 s.
+const spareRuns, runEvery = 6, 5 * time.Second
+
+// Tracks is a capture.Sink that gives each run of a track a file in a part.
 type Tracks struct {
 	w *Writer
 	// origin is time 0 of every file, and began is when the part did.
 	origin, began  time.Time
 	heard, flushed time.Time
 	open           map[uint32]*openTrack
+	// runs has the number of each track's newest, and refused since when a track has come in a codec that has none.
+	runs    map[uint32]int
+	refused map[uint32]time.Time
 }
 
 type openTrack struct {
 	capture.Track
 	*matroska.Writer
+	codec  signalpb.Codec
 	header []byte
 	first  time.Time
 	// caughtUp says that a frame has come which is not from before the part began.
@@ -51,32 +60,62 @@ func (o *openTrack) write(f *client.Frame, at time.Duration) {
 
 // NewTracks returns the sink of a part that begins at some time after the recording's origin.
 func NewTracks(w *Writer, origin, began time.Time) *Tracks {
-	return &Tracks{w: w, origin: origin, began: began, flushed: began, open: map[uint32]*openTrack{}}
+	return &Tracks{w: w, origin: origin, began: began, flushed: began, open: map[uint32]*openTrack{}, runs: map[uint32]int{}, refused: map[uint32]time.Time{}}
 }
 
 // Frame implements capture.Sink.
 func (t *Tracks) Frame(track capture.Track, f *client.Frame) {
-	open, at := t.open[track.Id], f.Captured.Sub(t.origin)
-	if open == nil {
-		if f.Video && !f.Keyframe {
-			return
-		}
-		// A still screen's last frames may be from long before the part, and must follow those of the part before.
-		earliest := max(t.began.Sub(t.origin), 0)
-		open = &openTrack{Track: track, Writer: matroska.NewWriter(earliest), header: matroska.Header(track.Track, f, t.origin), first: t.origin.Add(max(at, earliest))}
-		t.open[track.Id] = open
+	open := t.open[track.Id]
+	if open == nil || f.Video && f.Codec != open.codec {
+		open = t.begin(track, f)
 	}
+	if open == nil {
+		return
+	}
+	delete(t.refused, track.Id)
 	open.caughtUp = open.caughtUp || !f.Captured.Before(t.began)
-	open.write(f, at)
+	open.write(f, f.Captured.Sub(t.origin))
+}
+
+// begin opens a run with a frame, in place of any that the track has. It returns nil if none can begin there.
+func (t *Tracks) begin(track capture.Track, f *client.Frame) *openTrack {
+	before := t.open[track.Id]
+	tooMany := t.runs[track.Id] >= spareRuns+int(max(t.heard.Sub(t.began), 0)/runEvery)
+	if f.Video && !f.Keyframe || tooMany {
+		if before != nil {
+			t.refused[track.Id] = cmp.Or(t.refused[track.Id], f.Captured)
+		}
+		return nil
+	}
+	t.w.mu.Lock()
+	defer t.w.mu.Unlock()
+	if before != nil {
+		t.store(before)
+	}
+	var better string
+	if f.Video && f.Codec != track.Codec {
+		better = enum.Word(f.Codec)
+	}
+	if t.fileOf(track).Better != better {
+		t.runs[track.Id]++
+		t.fileOf(track).Better = better
+	}
+	// A still screen's last frames may be from long before the part, and must follow those of the part before.
+	earliest := max(t.began.Sub(t.origin), 0)
+	first := t.origin.Add(max(f.Captured.Sub(t.origin), earliest))
+	t.open[track.Id] = &openTrack{Track: track, Writer: matroska.NewWriter(earliest), codec: f.Codec, header: matroska.Header(track.Track, f, t.origin), first: first}
+	return t.open[track.Id]
 }
 
 // Tick implements capture.Sink.
 func (t *Tracks) Tick(state capture.State) error {
 	t.w.mu.Lock()
 	defer t.w.mu.Unlock()
-	for id, since := range state.Missing {
-		if track, published := state.Tracks[id]; published {
-			t.fileOf(track).miss(span{since, state.Heard})
+	for _, missing := range []map[uint32]time.Time{state.Missing, t.refused} {
+		for id, since := range missing {
+			if track, published := state.Tracks[id]; published {
+				t.fileOf(track).miss(span{since, state.Heard})
+			}
 		}
 	}
 	t.heard = state.Heard
@@ -102,14 +141,7 @@ func (t *Tracks) Close() error {
 // flush commits all frames so far, and forgets the tracks that are no longer published.
 func (t *Tracks) flush(published map[uint32]capture.Track) {
 	for id, open := range t.open {
-		if clusters, last := open.Flush(); len(clusters) > 0 {
-			f := t.fileOf(open.Track)
-			if f.Size == 0 {
-				f.Header, clusters = open.header, slices.Concat(open.header, clusters)
-			}
-			f.Tail, f.Seams = open.tail, open.seams
-			t.w.append(f, clusters, span{open.first, t.origin.Add(last)})
-		}
+		t.store(open)
 		if _, found := published[id]; !found {
 			delete(t.open, id)
 		}
@@ -118,12 +150,28 @@ func (t *Tracks) flush(published map[uint32]capture.Track) {
 	t.w.commit(t.heard)
 }
 
+// store adds a track's frames so far to the next commit.
+func (t *Tracks) store(open *openTrack) {
+	clusters, last := open.Flush()
+	if len(clusters) == 0 {
+		return
+	}
+	f := t.fileOf(open.Track)
+	if f.Size == 0 {
+		f.Header, clusters = open.header, slices.Concat(open.header, clusters)
+	}
+	f.Tail, f.Seams = open.tail, open.seams
+	t.w.append(f, clusters, span{open.first, t.origin.Add(last)})
+}
+
+// fileOf returns that of a track's newest run.
 func (t *Tracks) fileOf(track capture.Track) *file {
-	f := t.w.manifest.Tracks[track.Id]
+	r := run{track.Id, t.runs[track.Id]}
+	f := t.w.manifest.Tracks[r]
 	if f == nil {
 		source := enum.Word(track.Source)
-		f = &file{Name: trackFile(track.Id, track.Identity, source), Identity: track.Identity, Source: source}
-		t.w.manifest.Tracks[track.Id] = f
+		f = &file{Name: trackFile(trackName(track.Id, track.Identity, source), r.number), Identity: track.Identity, Source: source}
+		t.w.manifest.Tracks[r] = f
 	}
 	return f
 }

@@ -47,7 +47,7 @@ type Writer struct {
 // Begin starts a part, at a time on the room's clock. Holder tells apart any that begin together. What is not stored when ctx ends stays in the spool.
 func Begin(ctx context.Context, place Place, at time.Time, holder uint64) *Writer {
 	w := &Writer{place: place, due: make(chan struct{}, 1), done: make(chan error, 1), pending: map[string]write{}}
-	w.manifest = manifest{Name: fmt.Sprintf("%s-%08x", at.UTC().Format("20060102T150405.000Z"), uint32(holder)), Room: place.room, Tracks: map[uint32]*file{}}
+	w.manifest = manifest{Name: fmt.Sprintf("%s-%08x", at.UTC().Format("20060102T150405.000Z"), uint32(holder)), Room: place.room, Tracks: map[run]*file{}}
 	go func() {
 		stopSpooling := place.Spool.follow(w.manifest.Name, w.waiting)
 		var err error

@@ -31,15 +31,17 @@ const (
 // decoder is an ffmpeg that turns a track's frames into pictures of one size. Twice a frame's number stands in for its time,
 // plus one if no picture is wanted of it.
 type decoder struct {
-	size image.Point
-	stop context.CancelFunc
+	codec signalpb.Codec
+	size  image.Point
+	stop  context.CancelFunc
 	// input is nil if ffmpeg did not start. err is why the decoder has ended, once pictures is closed.
 	input *os.File
 	err   error
 	ended atomic.Bool
 	// sent is the number of the last frame, and queued has when each frame after the shown one was sent.
-	sent   int64
-	queued []time.Time
+	sent     int64
+	queued   []time.Time
+	thinning thinning
 
 	mu sync.Mutex
 	// unwritten is what waits for the pipe, and written counts what has entered it.
@@ -50,8 +52,9 @@ type decoder struct {
 	pictures chan picture
 	// shown is the newest picture that was asked for, and ahead may be one from after it.
 	shown, ahead picture
-	// taken is when a picture last left the channel. Until then the decoder may have been waiting for that.
-	taken time.Time
+	// free is when ffmpeg was first seen to read, and later when a picture last left the channel.
+	// Until then it may have been starting, or waiting for room.
+	free time.Time
 }
 
 type picture struct {
@@ -60,15 +63,18 @@ type picture struct {
 }
 
 // startDecoder starts one whose first frame will have a number. If that fails, through says so.
-func startDecoder(ctx context.Context, program string, codec signalpb.Codec, size image.Point, first int64) *decoder {
+func startDecoder(ctx context.Context, cfg Config, codec signalpb.Codec, size image.Point, first int64) *decoder {
 	// The flags before the input make ffmpeg put each picture out at once, which a still screen needs. A picture's number goes to a pipe of its own.
 	args := strings.Fields(fmt.Sprintf(`
 		-probesize 32 -analyzeduration 1 -fflags +noparse+nofillin -flags low_delay -threads 1 -max_pixels 33177600 -copyts -f ivf -i pipe:3
 		-filter_threads 1 -vf select='not(mod(pts,2))',scale='clip(2*round(%[2]d*a/2),2,%[1]d)':'clip(2*round(%[1]d/a/2),2,%[2]d)':flags=area,format=yuv420p,pad=%[1]d:%[2]d:-1:-1,setsar=1,metadata=add:k:v,metadata=print:direct=1:file=pipe\\:5
 		-fps_mode passthrough -enc_time_base 1:1000 -threads 1 -flush_packets 1 -f rawvideo pipe:4`, size.X, size.Y))
-	d := &decoder{size: size, sent: first - 1, unwritten: [][]byte{ivfHeader(codec)}, more: make(chan struct{}, 1), pictures: make(chan picture, picturesAhead)}
+	if codec == signalpb.Codec_CODEC_VP9 && cfg.Libraries.VP9 {
+		args = append([]string{"-c:v", "libvpx-vp9"}, args...)
+	}
+	d := &decoder{codec: codec, size: size, sent: first - 1, unwritten: [][]byte{ivfHeader(codec)}, more: make(chan struct{}, 1), pictures: make(chan picture, picturesAhead)}
 	ctx, d.stop = context.WithCancel(ctx)
-	process, pipes, err := ffmpeg.Start(ctx, program, args, []ffmpeg.Direction{ffmpeg.In, ffmpeg.Out, ffmpeg.Out})
+	process, pipes, err := ffmpeg.Start(ctx, cfg.FFmpeg, args, []ffmpeg.Direction{ffmpeg.In, ffmpeg.Out, ffmpeg.Out})
 	if err != nil {
 		d.end(err)
 		return d
@@ -82,24 +88,31 @@ func startDecoder(ctx context.Context, program string, codec signalpb.Codec, siz
 	return d
 }
 
-// ivfHeader has a size of 2 by 2, which each keyframe overrides, and times in milliseconds.
-func ivfHeader(codec signalpb.Codec) []byte {
-	name := map[signalpb.Codec]string{signalpb.Codec_CODEC_VP8: "VP80", signalpb.Codec_CODEC_H264: "H264"}[codec]
-	return slices.Concat([]byte("DKIF\x00\x00\x20\x00"+name+"\x02\x00\x02\x00\xe8\x03\x00\x00\x01\x00\x00\x00"), make([]byte, 8))
+var fourCCs = map[signalpb.Codec]string{
+	signalpb.Codec_CODEC_VP8: "VP80", signalpb.Codec_CODEC_VP9: "VP90", signalpb.Codec_CODEC_AV1: "AV01", signalpb.Codec_CODEC_H264: "H264",
 }
 
-// decode queues the next frame.
-func (d *decoder) decode(frame []byte, wanted bool) {
+// ivfHeader has a size of 2 by 2, which each keyframe overrides, and times in milliseconds.
+func ivfHeader(codec signalpb.Codec) []byte {
+	return slices.Concat([]byte("DKIF\x00\x00\x20\x00"+fourCCs[codec]+"\x02\x00\x02\x00\xe8\x03\x00\x00\x01\x00\x00\x00"), make([]byte, 8))
+}
+
+// decode queues the next frame. Of those that can be spared, about half yield no picture.
+func (d *decoder) decode(frame videoFrame, spare bool) {
 	d.sent++
 	d.queued = append(d.queued, time.Now())
 	stamp := 2 * uint64(d.sent)
-	if !wanted {
+	switch d.thinning.next(frame, spare) {
+	case leftOut:
+		return
+	case onlyDecoded:
 		stamp++
+	case drawn:
 	}
-	header := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(nil, uint32(len(frame))), stamp)
+	header := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(nil, uint32(len(frame.data))), stamp)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.unwritten = append(d.unwritten, append(header, frame...))
+	d.unwritten = append(d.unwritten, append(header, frame.data...))
 	actor.Signal(d.more)
 }
 
@@ -180,9 +193,13 @@ func (d *decoder) through(number int64) (*canvas, error) {
 func (d *decoder) await(queued time.Time) error {
 	const pollEvery = 2 * time.Millisecond
 	for lastRead, moved := 0, time.Now(); ; {
-		switch read, all := d.progress(); {
+		read, all := d.progress()
+		if read > 0 && d.free.IsZero() {
+			d.free = time.Now()
+		}
+		switch {
 		case len(d.pictures) > 0:
-		case all && min(time.Since(queued), time.Since(d.taken)) > decodeTimeout && !d.ended.Load():
+		case all && min(time.Since(queued), time.Since(d.free)) > decodeTimeout && !d.ended.Load():
 			return nil
 		case read != lastRead:
 			lastRead, moved = read, time.Now()
@@ -191,7 +208,7 @@ func (d *decoder) await(queued time.Time) error {
 		}
 		select {
 		case d.ahead = <-d.pictures:
-			d.taken = time.Now()
+			d.free = time.Now()
 			if d.ahead.canvas == nil {
 				return d.err
 			}

@@ -21,7 +21,7 @@ const (
 	// A batch goes when its first frame is due within batchLead.
 	batchFrames, batchLead = 15, 400 * time.Millisecond
 	// At half the rate, a frame is left out only if the next comes within shortGap.
-	shortGap = 50 * time.Millisecond
+	shortGap = 45 * time.Millisecond
 	// A track gets a new decoder at most every restartEvery, and is asked for a keyframe at most every askEvery.
 	restartEvery, askEvery = time.Second, 3 * time.Second
 )
@@ -33,6 +33,9 @@ type videoFrame struct {
 	at    time.Time
 	key   bool
 	data  []byte
+	// These two are as in client.Frame.
+	temporal  uint8
+	layerSync bool
 }
 
 // feed turns one track's frames into pictures of its tile's size. ffmpeg's size is fixed when it starts, so a tile that changes
@@ -71,6 +74,9 @@ func (f *feed) advance(at time.Time) {
 		}
 	}
 	f.send(at)
+	if f.decoder != nil && f.decoder.sent < f.lastDue() { // The track has changed its codec.
+		f.stop()
+	}
 	if f.size > mostKept && needed == 0 && f.due > longestReplay {
 		needed = f.due - 1
 	}
@@ -80,7 +86,10 @@ func (f *feed) advance(at time.Time) {
 	f.frames, f.first, f.due = slices.Delete(f.frames, 0, needed), f.first+int64(needed), f.due-needed
 }
 
-// send gives the decoder all frames that it lacks once the first is nearly due, so that their pictures are ready when their times come.
+// lastDue returns the number of the newest frame whose time has come.
+func (f *feed) lastDue() int64 { return f.first + int64(f.due) - 1 }
+
+// send gives the decoder all frames of its codec that it lacks once the first is nearly due, so that their pictures are ready when their times come.
 func (f *feed) send(at time.Time) {
 	if f.decoder == nil {
 		return
@@ -90,9 +99,11 @@ func (f *feed) send(at time.Time) {
 		return
 	}
 	for i, frame := range unsent {
+		if frame.codec != f.decoder.codec {
+			return
+		}
 		followed := i+1 < len(unsent) && unsent[i+1].at.Sub(frame.at) < shortGap
-		spare := f.halfRate && followed && !frame.key && f.decoder.sent%2 == 0
-		f.decoder.decode(frame.data, !spare)
+		f.decoder.decode(frame, f.halfRate && followed)
 	}
 }
 
@@ -104,7 +115,7 @@ func (f *feed) fit(size image.Point, at time.Time) {
 	switch replayable := f.frames[0].key && f.first != f.failedAt && (f.decoder == nil || f.due <= longestReplay); {
 	case replayable && at.Sub(f.started) >= restartEvery:
 		f.stop()
-		f.decoder, f.began, f.started = startDecoder(f.ctx, f.FFmpeg, f.frames[0].codec, size, f.first), f.first, at
+		f.decoder, f.began, f.started = startDecoder(f.ctx, f.Config, f.frames[0].codec, size, f.first), f.first, at
 		f.send(at)
 	case !replayable && at.Sub(f.asked) >= askEvery && !slices.ContainsFunc(f.frames[f.due:], func(v videoFrame) bool { return v.key }):
 		f.asked = at
@@ -118,7 +129,7 @@ func (f *feed) fit(size image.Point, at time.Time) {
 // picture returns that of the last frame which is due, or else the newest before. It is valid until the next call.
 func (f *feed) picture(size image.Point, at time.Time) *canvas {
 	for failures := 0; f.decoder != nil; failures++ {
-		shown, err := f.decoder.through(f.first + int64(f.due) - 1)
+		shown, err := f.decoder.through(f.lastDue())
 		if err == nil {
 			if shown != nil {
 				f.shown = shown
@@ -143,7 +154,7 @@ func (f *feed) picture(size image.Point, at time.Time) *canvas {
 
 // noteBlindness lists the time for which frames come and no picture does.
 func (f *feed) noteBlindness(at time.Time) {
-	if f.due == 0 || f.decoder != nil && f.first+int64(f.due)-max(f.decoder.shown.number, f.began) <= mostUnshown {
+	if f.due == 0 || f.decoder != nil && f.lastDue()-max(f.decoder.shown.number, f.began) < mostUnshown {
 		f.blindSince = time.Time{}
 		return
 	}

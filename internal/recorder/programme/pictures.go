@@ -72,7 +72,9 @@ func (p *pictures) show(scene layout.Scene, at time.Time) {
 func (p *pictures) add(f *client.Frame, at time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.arrived = append(p.arrived, videoFrame{track: f.Track, codec: f.Codec, at: at, key: f.Keyframe, data: slices.Clone(f.Data)})
+	p.arrived = append(p.arrived, videoFrame{
+		track: f.Track, codec: f.Codec, at: at, key: f.Keyframe, data: slices.Clone(f.Data), temporal: f.Temporal, layerSync: f.LayerSync,
+	})
 }
 
 // take moves what has come since the last call to the caller of at.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/recorder/capture"
+	"github.com/lanternwork/lantern/internal/recorder/ffmpeg"
 	"github.com/lanternwork/lantern/internal/recorder/layout"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -41,7 +42,8 @@ var ErrBehind = fmt.Errorf("the encoder is over %v behind: the recorder needs mo
 
 // Config describes a programme. It has either a URL or Segment.
 type Config struct {
-	FFmpeg string
+	FFmpeg    string
+	Libraries ffmpeg.Libraries
 	// Height is 0 for sound alone. The programme then has a tiny black picture, by whose keyframes it is cut.
 	Height int
 	// ID is the recording's. It has Layout unless the roster shows another.

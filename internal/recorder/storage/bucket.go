@@ -82,7 +82,7 @@ func (b *Bucket) explain(name string, err error) error {
 		return nil
 	case answer.Code == minio.NoSuchKey:
 		err = fs.ErrNotExist
-	case answer.StatusCode == http.StatusPreconditionFailed:
+	case answer.StatusCode == http.StatusPreconditionFailed, answer.Code == minio.PreconditionFailed: // The end of an upload may fail after a 200.
 		err = fs.ErrExist
 	}
 	return fmt.Errorf("%s: %w", b.Location(name), err)
@@ -221,6 +221,7 @@ func (b *Bucket) CopyAppended(ctx context.Context, w io.Writer, name string, siz
 	return nil
 }
 
+// list returns a folder's objects in the order of their keys, which S3's directory buckets do not keep.
 func (b *Bucket) list(ctx context.Context, folder string, recursive bool) (objects []minio.ObjectInfo, err error) {
 	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.folderKey(folder), Recursive: recursive}) {
 		if object.Err != nil {
@@ -228,6 +229,7 @@ func (b *Bucket) list(ctx context.Context, folder string, recursive bool) (objec
 		}
 		objects = append(objects, object)
 	}
+	slices.SortFunc(objects, func(a, b minio.ObjectInfo) int { return strings.Compare(a.Key, b.Key) })
 	return objects, ctx.Err() // The iterator ends in silence when its context does.
 }
 

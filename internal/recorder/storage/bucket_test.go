@@ -64,6 +64,22 @@ func TestALargeFileIsMadeOnceThoughRequestsFail(t *testing.T) {
 	}
 }
 
+// S3 may send its status before it has judged the end of an upload.
+func TestAnUploadThatIsRefusedAfterA200FindsItsFileThere(t *testing.T) {
+	t.Parallel()
+	s3 := newFakeS3(t, func(w http.ResponseWriter, r *http.Request, serve http.Handler) {
+		if r.Method == http.MethodPost && r.URL.Query().Has("uploadId") {
+			fail(w, http.StatusOK, "PreconditionFailed")
+			return
+		}
+		serve.ServeHTTP(w, r)
+	})
+	film := make([]byte, 17<<20)
+	if err := s3.bucket.Create(t.Context(), "film", bytes.NewReader(film), int64(len(film))); !errors.Is(err, fs.ErrExist) {
+		t.Errorf("the writer got %v", err)
+	}
+}
+
 func TestAnOutageInTheMiddleOfACopyCostsOnlyItsOwnTime(t *testing.T) {
 	t.Parallel()
 	const pieces = 200

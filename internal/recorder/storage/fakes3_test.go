@@ -23,7 +23,8 @@ import (
 	"github.com/lanternwork/lantern/internal/recorder/storage"
 )
 
-// fakeS3 is one bucket on loopback, which judges conditions where S3 does. Its lists have short pages.
+// fakeS3 is one bucket on loopback, which judges conditions where S3 does. Its lists have short pages,
+// and are out of order, as those of S3's directory buckets are.
 type fakeS3 struct {
 	bucket *storage.Bucket
 
@@ -160,7 +161,7 @@ func (s *fakeS3) list(w http.ResponseWriter, query url.Values) {
 		keys = keys[:pageSize]
 		_, _ = fmt.Fprintf(w, "<IsTruncated>true</IsTruncated><NextContinuationToken>%s</NextContinuationToken>", keys[pageSize-1])
 	}
-	for _, key := range keys {
+	for _, key := range slices.Backward(keys) {
 		_, _ = fmt.Fprint(w, entries[key])
 	}
 	_, _ = fmt.Fprint(w, "</ListBucketResult>")

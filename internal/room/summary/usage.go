@@ -11,8 +11,8 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// A log cannot take every byte as it passes, so it takes a count and a rate. After a crash that rate stands for what
-// was not logged. An owner logs again whenever that forecast has become wrong. journal/usage.md has the options.
+// A log cannot take every byte as it passes, so it takes a count and a rate. After a crash that rate stands for what was not
+// logged, until the standby's reading replaces it. An owner logs again whenever its forecast has become wrong. journal/usage.md has the options.
 const (
 	// A forecast is wrong when it misses by more than this share of the session's bytes, and by more than leastError.
 	toleratedError, leastError = 0.004, 4000
@@ -24,6 +24,11 @@ const (
 
 // Bytes are a person's, from her and to her.
 type Bytes struct{ Uplink, Downlink uint64 }
+
+// Add counts some more.
+func (b *Bytes) Add(more Bytes) {
+	b.Uplink, b.Downlink = b.Uplink+more.Uplink, b.Downlink+more.Downlink
+}
 
 // CountBytes adds the bytes of an interval to the part of a session that follows the logged one.
 func CountBytes(logged, unlogged *logpb.Tally, more Bytes, interval Span) {
@@ -53,13 +58,25 @@ func nextRate(rate, bytes uint64, elapsed time.Duration) uint64 {
 
 // sumUsage takes two parts of a session in their order.
 func sumUsage(a, b *logpb.Usage) *logpb.Usage {
-	if a == nil || b == nil {
-		return cmp.Or(a, b)
+	if a == nil || b == nil || b.Replaces {
+		return cmp.Or(b, a)
 	}
 	return &logpb.Usage{
-		Uplink: a.Uplink + b.Uplink, Downlink: a.Downlink + b.Downlink, Estimated: a.Estimated + b.Estimated,
+		Replaces: a.Replaces,
+		Uplink:   a.Uplink + b.Uplink, Downlink: a.Downlink + b.Downlink, Estimated: a.Estimated + b.Estimated,
 		FromMs: a.FromMs, ToMs: b.ToMs, UplinkRate: b.UplinkRate, DownlinkRate: b.DownlinkRate,
 	}
+}
+
+// Whole returns a session's counts so far.
+func Whole(logged, unlogged *logpb.Usage) *logpb.Usage { return sumUsage(logged, unlogged) }
+
+// Settle has an unlogged part, which CountBytes has just added to, replace the session's counts and estimates.
+// In their place come a crashed owner's reading, and the bytes that its successor has counted.
+func Settle(unlogged *logpb.Tally, reading *logpb.Usage, since Bytes) {
+	u := unlogged.Usage
+	u.Uplink, u.Downlink, u.Estimated, u.FromMs = reading.Uplink+since.Uplink, reading.Downlink+since.Downlink, reading.Estimated, reading.FromMs
+	u.Replaces = true //mutant:reading-replaces
 }
 
 func forecast(logged *logpb.Usage, untilMs int64) Bytes {
@@ -75,7 +92,7 @@ func ForecastIsWrong(logged, unlogged *logpb.Usage) bool {
 		return matters && miss > max(toleratedError*float64(before+counted), leastError)
 	}
 	expected := forecast(logged, unlogged.GetToMs())
-	return misses(logged.GetUplink(), unlogged.GetUplink(), expected.Uplink, unlogged.GetUplinkRate()) ||
+	return unlogged.GetReplaces() || misses(logged.GetUplink(), unlogged.GetUplink(), expected.Uplink, unlogged.GetUplinkRate()) ||
 		misses(logged.GetDownlink(), unlogged.GetDownlink(), expected.Downlink, unlogged.GetDownlinkRate())
 }
 
@@ -86,7 +103,7 @@ func AfterCrash(logged *logpb.Tally, lastRanMs int64) *logpb.Tally {
 		return logged
 	}
 	lost := forecast(logged.Usage, lastRanMs)
-	return Sum(logged, &logpb.Tally{Usage: &logpb.Usage{Uplink: lost.Uplink, Downlink: lost.Downlink, Estimated: lost.Uplink + lost.Downlink}})
+	return Sum(logged, &logpb.Tally{Usage: &logpb.Usage{Uplink: lost.Uplink, Downlink: lost.Downlink, Estimated: lost.Uplink + lost.Downlink, ToMs: logged.Usage.ToMs}})
 }
 
 func usage(u *logpb.Usage) *signalpb.Usage {

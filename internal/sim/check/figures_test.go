@@ -51,6 +51,7 @@ func TestCrashFigures(t *testing.T) {
 	about(t, "notice", f.Phases.Notice.Max, 285)
 	about(t, "answer", f.Phases.Answer.Max, 290)
 	about(t, "first frame", f.Phases.Frame.Max, 9*period-1)
+	about(t, "the successor's first frame", f.Successors["w2"].Frame.Max, 9*period-1)
 	about(t, "delivery", r.DeliveryRatio, 1-8.0/600)
 	if f.Affected != 2 || f.LostPackets != 16 || f.VideoGap.Count != 1 || f.AudioGap.Count != 0 || f.BystanderGap.Count != 0 {
 		t.Errorf("fault = %+v", f)
@@ -376,9 +377,10 @@ func TestHistogram(t *testing.T) {
 		h.Add(time.Duration(i+1) * ms)
 	}
 	d := h.Distribution()
-	if d.Count != 10_000 || d.Max != 10_000 || d.P50 < 5000 || d.P99 < 9900 || d.P999 < 9990 {
+	if d.Count != 10_000 || d.Max != 10_000 || d.P50 < 5000 || d.P90 < 9000 || d.P99 < 9900 || d.P999 < 9990 {
 		t.Errorf("distribution = %+v", d)
 	}
 	about(t, "p50", d.P50, 5000)
+	about(t, "p90", d.P90, 9000)
 	about(t, "p99", d.P99, 9900)
 }

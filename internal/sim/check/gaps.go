@@ -25,6 +25,8 @@ type gap struct {
 	track  uint32
 	// These are clues to its cause.
 	first, swapped, paused, byKeyframe bool
+	// straggler marks the wait for a packet that was no longer due.
+	straggler bool
 	// firstPicture marks the wait of a tile that has shown nothing yet. It began a lead before its span,
 	// in which the first frame of a sender that had just started could not have crossed the network.
 	firstPicture bool

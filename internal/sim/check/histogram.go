@@ -23,6 +23,7 @@ type Histogram struct {
 type Distribution struct {
 	Count uint64  `json:"count"`
 	P50   float64 `json:"p50"`
+	P90   float64 `json:"p90"`
 	P99   float64 `json:"p99"`
 	P999  float64 `json:"p999"`
 	Max   float64 `json:"max"`
@@ -84,6 +85,7 @@ func (h Histogram) Distribution() Distribution {
 	return Distribution{
 		Count: h.count(),
 		P50:   millis(h.quantile(0.5)),
+		P90:   millis(h.quantile(0.9)),
 		P99:   millis(h.quantile(0.99)),
 		P999:  millis(h.quantile(0.999)),
 		Max:   millis(h.Max),

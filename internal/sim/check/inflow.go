@@ -93,16 +93,14 @@ func (in *inflow) dueAt(t time.Duration) bool {
 	return slices.ContainsFunc(in.due, func(s Span) bool { return s.Contains(t) })
 }
 
-// add takes a packet. It reports whether the packet is new and counts, and whether it
-// made a frame usable that is newer than any before.
-func (in *inflow) add(v *viewer, f *Frame, offset, size int, now time.Duration) (distinct, progress bool) {
+// take notes a packet, and returns its frame. That is nil unless the packet is known to be new.
+func (in *inflow) take(f *Frame, offset, size int) *assembly {
 	if in.layers[f.Layer] == nil {
 		in.layers[f.Layer] = new([memory]assembly)
 	}
-	ring := in.layers[f.Layer]
-	a := &ring[f.Number%memory]
+	a := &in.layers[f.Layer][f.Number%memory]
 	if a.number > f.Number {
-		return false, false
+		return nil
 	}
 	if a.number != f.Number {
 		*a = assembly{number: f.Number, missing: int32(f.Size), total: uint16((f.Size + size/2) / size)}
@@ -111,8 +109,19 @@ func (in *inflow) add(v *viewer, f *Frame, offset, size int, now time.Duration) 
 		}
 	}
 	if !in.mark(a, f.Layer, offset/leastPacket) {
+		return nil
+	}
+	return a
+}
+
+// add takes a packet. It reports whether the packet is new and counts, and whether it
+// made a frame usable that is newer than any before.
+func (in *inflow) add(v *viewer, f *Frame, offset, size int, now time.Duration) (distinct, progress bool) {
+	a := in.take(f, offset, size)
+	if a == nil {
 		return false, false
 	}
+	ring := in.layers[f.Layer]
 	a.packets++
 	a.missing -= int32(size)
 	// The frame may be the one that later frames were waiting for.

@@ -31,10 +31,11 @@ type Lateness struct {
 	Everywhere []Span
 }
 
-// WorkerLateness has a worker's cores, and the silences of the path between it and the people.
+// WorkerLateness has a worker's cores, and the silences and delays of the path between it and the people.
 type WorkerLateness struct {
-	Cores Cores
-	Path  []Span
+	Cores  Cores
+	Path   []Span
+	Delays Delays
 }
 
 // Cores has the standstills of each core that a process may run on.
@@ -77,7 +78,7 @@ func (l Lateness) shifted(start time.Duration) Lateness {
 	}
 	moved := Lateness{Clients: shiftAll(l.Clients), Everywhere: shift(l.Everywhere, start)}
 	for name, w := range l.Workers {
-		put(&moved.Workers, name, WorkerLateness{shiftAll(w.Cores), shift(w.Path, start)})
+		put(&moved.Workers, name, WorkerLateness{shiftAll(w.Cores), shift(w.Path, start), w.Delays.shifted(start)})
 	}
 	return moved
 }
@@ -108,7 +109,8 @@ func (t *trial) owed(g gap, excused ...Span) time.Duration {
 	if g.length < exactGap && len(excused) == 0 {
 		return g.length // It stands for several short ones, and their times are not known.
 	}
-	return g.length - t.discount(g.Span, excused...)
+	// A silence fills a queue, so the two may have measured the same time.
+	return g.length - max(t.discount(g.Span, excused...), t.queued(g))
 }
 
 // anywhere returns the times in a span at which any control of these people or of any worker was late.
@@ -135,7 +137,7 @@ func (t *trial) surelyOwed(g gap, excused ...Span) time.Duration {
 	if long || g.paused && len(stops) > 0 {
 		return 0
 	}
-	return g.length - g.overlap(union(slices.Concat(stops, excused, cut(t.stalls, g.Span)))...)
+	return g.length - g.overlap(union(slices.Concat(stops, excused, cut(t.stalls, g.Span)))...) - t.queued(g)
 }
 
 // countSure adds the violations other than gaps near which no control was late.
@@ -172,6 +174,7 @@ func (t *trial) countNoise(p *Participant) {
 	for _, g := range p.gaps.all {
 		if g.length >= exactGap {
 			discounted = append(discounted, t.late(g.Span)...)
+			discounted = append(discounted, Span{g.To - t.queued(g), g.To})
 		}
 	}
 	t.summary.MediaTime += present.length()

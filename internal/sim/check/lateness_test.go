@@ -14,6 +14,11 @@ func (s *stage) ahead(from, lasts time.Duration) []check.Span {
 	return []check.Span{{From: s.now - start + from, To: s.now - start + from + lasts}}
 }
 
+func (s *stage) queue(from, lasts, delay time.Duration) check.Delays {
+	during := s.ahead(from, lasts)[0]
+	return check.Delays{{At: during.From, By: delay}, {At: during.To}}
+}
+
 func (s *stage) firstWorkerLate(late check.WorkerLateness) {
 	s.timeline.Late.Workers = map[string]check.WorkerLateness{"w1": late}
 }
@@ -70,6 +75,49 @@ func TestOnlyHerOwnPathAndCoresAreDiscounted(t *testing.T) {
 			s.firstWorkerLate(check.WorkerLateness{Path: s.ahead(0, time.Second)})
 			freeze(s, 500*ms)
 		}},
+		"a queue on her path grows": {gap, 0, 1, 0, func(s *stage) {
+			s.firstWorkerLate(check.WorkerLateness{Delays: s.queue(100*ms, time.Second, 79*ms)})
+			freeze(s, 280*ms)
+		}},
+		"it grows by too little": {gap, 1, 1, 1, func(s *stage) {
+			s.firstWorkerLate(check.WorkerLateness{Delays: s.queue(100*ms, time.Second, 79*ms)})
+			freeze(s, 400*ms)
+		}},
+		"it has stood since before the gap": {gap, 1, 1, 1, func(s *stage) {
+			s.firstWorkerLate(check.WorkerLateness{Delays: s.queue(-time.Second, 3*time.Second, 79*ms)})
+			freeze(s, 280*ms)
+		}},
+		"it is what a silence has left": {gap, 1, 1, 1, func(s *stage) {
+			s.firstWorkerLate(check.WorkerLateness{Path: s.ahead(0, 160*ms), Delays: s.queue(160*ms, time.Second, 79*ms)})
+			freeze(s, 440*ms)
+		}},
+		"a queue has just been long enough to hold video back": {gap, 0, 1, 0, func(s *stage) {
+			s.firstWorkerLate(check.WorkerLateness{Delays: s.queue(-time.Second, 500*ms, 80*ms)})
+			freeze(s, 400*ms)
+		}},
+		"that was over a second ago": {gap, 1, 1, 1, func(s *stage) {
+			s.firstWorkerLate(check.WorkerLateness{Delays: s.queue(-2*time.Second, 500*ms, 80*ms)})
+			freeze(s, 400*ms)
+		}},
+		"a talker is not heard behind that queue": {gap, 1, 1, 1, func(s *stage) {
+			s.firstWorkerLate(check.WorkerLateness{Delays: s.queue(-time.Second, 3*time.Second, 80*ms)})
+			talker := s.people[ann].Captures(microphone, false, cadence)
+			talker.Capture(true, s.now)
+			s.play(500 * ms)
+			talker.Capture(false, s.now)
+		}},
+		"a last frame waits in a queue": {check.LateMedia, 0, 1, 0, func(s *stage) {
+			s.firstWorkerLate(check.WorkerLateness{Delays: s.queue(0, 10*time.Second, 300*ms)})
+			lastFrameComes(s, 0, 1200*ms)
+		}},
+		"and for over a second more": {check.LateMedia, 1, 1, 1, func(s *stage) {
+			s.firstWorkerLate(check.WorkerLateness{Delays: s.queue(0, 10*time.Second, 300*ms)})
+			lastFrameComes(s, 0, 1400*ms)
+		}},
+		"a replay waits in a queue": {check.WrongMedia, 1, 1, 1, func(s *stage) {
+			s.firstWorkerLate(check.WorkerLateness{Delays: s.queue(0, 10*time.Second, 300*ms)})
+			lastFrameComes(s, 0, 100*ms, 1100*ms)
+		}},
 		"a crash waits for her path": {check.SlowRecovery, 0, 1, 0, func(s *stage) {
 			s.firstWorkerLate(check.WorkerLateness{Path: s.ahead(0, 400*ms)})
 			s.crash("w2", 2100*ms)
@@ -102,6 +150,17 @@ func TestOnlyHerOwnPathAndCoresAreDiscounted(t *testing.T) {
 			noise(s, 2*time.Second)
 			s.timeline.Late.Clients = append(s.timeline.Late.Clients, s.ahead(0, 100*ms), s.ahead(100*ms, 100*ms), s.ahead(200*ms, 100*ms))
 			freeze(s, 400*ms)
+		}},
+		"or a short stop and a queue that grows": {gap, 1, 1, 3, func(s *stage) {
+			noise(s, 2*time.Second)
+			s.timeline.Late.Clients = append(s.timeline.Late.Clients, s.ahead(0, 100*ms))
+			s.firstWorkerLate(check.WorkerLateness{Delays: s.queue(100*ms, time.Second, 79*ms)})
+			freeze(s, 370*ms)
+		}},
+		"or lies behind a standing queue": {gap, 1, 1, 1, func(s *stage) {
+			noise(s, 2*time.Second)
+			s.firstWorkerLate(check.WorkerLateness{Delays: s.queue(-time.Second, 3*time.Second, 79*ms)})
+			freeze(s, 280*ms)
 		}},
 		"or a slow recovery does": {check.SlowRecovery, 1, 1, 1, func(s *stage) {
 			noise(s, 2*time.Second)

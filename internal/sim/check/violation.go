@@ -22,6 +22,7 @@ const (
 	IndexReused          Kind = "index_reused"
 	SequenceRegressed    Kind = "sequence_regressed"
 	WrongMedia           Kind = "wrong_media"
+	LateMedia            Kind = "late_media"
 	CallDropped          Kind = "call_dropped"
 	SlowRecovery         Kind = "slow_recovery"
 	SlowDrain            Kind = "slow_drain"
@@ -35,7 +36,7 @@ const (
 var Kinds = []Kind{
 	LostAckedChange, RefusedChangeApplied, AckedWithoutQuorum, RefusedWithQuorum, RequestUnanswered,
 	OrderGap, OrderFork, StaleEpochDelivered, IndexReused, SequenceRegressed, WrongMedia,
-	CallDropped, SlowRecovery, SlowDrain, BystanderHit, NeedlessMove, UnexplainedGap, SlowFirstPicture,
+	LateMedia, CallDropped, SlowRecovery, SlowDrain, BystanderHit, NeedlessMove, UnexplainedGap, SlowFirstPicture,
 }
 
 // safety reports whether the kind is one that no slowness can cause.

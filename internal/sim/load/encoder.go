@@ -34,7 +34,7 @@ type encoder struct {
 	vp9                bool
 }
 
-// vp9Shares is how much of VP8's bitrate the browser SDK gives VP9, for each layer.
+// vp9Shares is how much of VP8's bitrate the browser SDK gives VP9, for each layer. A test compares the two.
 var vp9Shares = [3]float64{0.85, 0.83, 0.69}
 
 // changeCodec begins every layer again.

@@ -1,12 +1,11 @@
 package phone
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
-	"net"
-	"time"
+	"slices"
 
 	pion "github.com/pion/datachannel"
 	"github.com/pion/logging"
@@ -16,6 +15,7 @@ import (
 	"github.com/lanternwork/lantern/internal/datachannel"
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/media/handshake"
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 )
 
@@ -26,15 +26,20 @@ const (
 	socketBuffer, usualPacket, maxPacket = 256, 1 << 10, 66 << 10
 )
 
+// keptPackets is how many a phone can repeat. The SDKs keep about 2 MB.
+const keptPackets = 256
+
 // channel is a phone's reliable data channel.
 type channel struct {
-	p       *Phone
-	records *datachannel.Records
-	inbound chan []byte
-	// unsent has the packets that wait for the writer, which a value in filled wakes.
-	unsent   [][]byte
-	filled   chan struct{}
-	sequence uint32
+	p *Phone
+	// link is nil without keys.
+	link *link
+	// unsent has the packets that wait for the writer, which a value in filled wakes. kept has the newest, through sequence.
+	unsent, kept [][]byte
+	filled       chan struct{}
+	sequence     uint32
+	// restarted says that an association has been given up since packets were last repeated, and opened that there has been one.
+	restarted, opened bool
 	// skipping lasts from a FORWARD TSN to the next data. pion then releases the messages that waited behind a lost one, and libwebrtc drops them.
 	skipping bool
 	// numbers has the last one that the server has given a packet of each sender's.
@@ -46,9 +51,18 @@ func (p *Phone) Send(topic string, data []byte) {
 	p.do(func() {
 		c := &p.channel
 		c.sequence++
-		c.unsent = append(c.unsent, session.Encode(&livekitpb.DataPacket{Sequence: c.sequence, User: &livekitpb.UserPacket{Topic: &topic, Payload: data}}))
+		packet := session.Encode(&livekitpb.DataPacket{Sequence: c.sequence, User: &livekitpb.UserPacket{Topic: &topic, Payload: data}})
+		c.unsent, c.kept = append(c.unsent, packet), slice.Newest(append(c.kept, packet), keptPackets)
 		c.wake()
 	})
+}
+
+// repeat takes a resume's number of the last packet that the room has.
+func (c *channel) repeat(last uint32) {
+	if c.restarted && c.link != nil {
+		c.restarted, c.unsent = false, slices.Clone(slice.Newest(c.kept, max(int(c.sequence)-int(last), 0)))
+		c.wake()
+	}
 }
 
 func (c *channel) wake() {
@@ -59,38 +73,45 @@ func (c *channel) wake() {
 }
 
 func (c *channel) open(keys handshake.RecordKeys) (err error) {
-	c.records, err = datachannel.NewRecords(&livekitpb.Records{WriteKey: keys.Write, ReadKey: keys.Read, Next: keys.Next})
-	c.inbound, c.filled = make(chan []byte, socketBuffer), make(chan struct{}, 1)
+	l := &link{p: c.p, inbound: make(chan []byte, socketBuffer)}
+	l.ctx, l.cancel = context.WithCancel(c.p.ctx)
+	l.records, err = datachannel.NewRecords(&livekitpb.Records{WriteKey: keys.Write, ReadKey: keys.Read, Next: keys.Next})
+	filled, opened := make(chan struct{}, 1), c.opened
+	c.link, c.filled, c.restarted, c.opened = l, filled, opened, true
 	c.wake()
-	go func() { c.fail(c.run()) }()
+	go func() { l.fail(c.run(l, filled, opened)) }()
 	return err
 }
 
-func (c *channel) fail(err error) {
-	c.p.do(func() { c.p.end(fmt.Errorf("its data channel has ended: %w", err)) })
+// close gives the association up, with all that it holds. The channel stays open.
+func (c *channel) close() {
+	if c.link != nil {
+		c.link.cancel()
+		c.link = nil
+	}
 }
 
 // run writes to the channel until that fails.
-func (c *channel) run() error {
-	p, quiet := c.p, &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}
-	association, err := sctp.ClientContext(p.ctx, sctp.WithNetConn(secured{c: c}), sctp.WithLoggerFactory(quiet), sctp.WithRTOMin(shortestTimeout), sctp.WithRTOMax(longestTimeout))
+func (c *channel) run(l *link, filled <-chan struct{}, opened bool) error {
+	quiet := &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}
+	association, err := sctp.ClientContext(l.ctx, sctp.WithNetConn(l), sctp.WithLoggerFactory(quiet), sctp.WithRTOMin(shortestTimeout), sctp.WithRTOMax(longestTimeout))
 	if err != nil {
 		return err
 	}
 	defer association.Close()
-	reliable, err := pion.Dial(association, 0, &pion.Config{Label: "_reliable", LoggerFactory: quiet})
+	reliable, err := pion.Dial(association, 0, &pion.Config{Label: "_reliable", Negotiated: opened, LoggerFactory: quiet})
 	if err != nil {
 		return err
 	}
-	go func() { c.fail(c.read(reliable)) }()
+	go func() { l.fail(c.read(reliable)) }()
 	for {
 		select {
-		case <-p.ctx.Done():
-			return p.ctx.Err()
-		case <-c.filled:
+		case <-l.ctx.Done():
+			return l.ctx.Err()
+		case <-filled:
 		}
 		var packets [][]byte
-		p.do(func() { packets, c.unsent = c.unsent, nil })
+		l.do(func() { packets, c.unsent = c.unsent, nil })
 		for _, packet := range packets {
 			if _, err := reliable.Write(packet); err != nil {
 				return err
@@ -130,11 +151,11 @@ func (c *channel) received() (all []*livekitpb.Sync_Received) {
 
 // take takes a DTLS datagram.
 func (c *channel) take(datagram []byte) {
-	packets, _ := c.records.Open(datagram) // A gateway sends no alert.
+	packets, _ := c.link.records.Open(datagram) // A gateway sends no alert.
 	for _, packet := range packets {
 		c.noteChunks(packet)
 		select {
-		case c.inbound <- packet:
+		case c.link.inbound <- packet:
 		default:
 		}
 	}
@@ -146,29 +167,5 @@ func (c *channel) noteChunks(packet []byte) {
 		size := max(int(binary.BigEndian.Uint16(rest[2:])), chunkHeader)
 		c.skipping = c.skipping && rest[0] != typeData || rest[0] == typeForward && size > withoutStreams
 		rest = rest[min((size+3)&^3, len(rest)):]
-	}
-}
-
-// secured is the DTLS connection, as far as pion's SCTP uses one.
-type secured struct {
-	net.Conn
-	c *channel
-}
-
-func (secured) Close() error                     { return nil }
-func (secured) SetReadDeadline(time.Time) error  { return nil }
-func (secured) SetWriteDeadline(time.Time) error { return nil }
-
-func (s secured) Write(packet []byte) (int, error) {
-	s.c.p.do(func() { s.c.p.path.send(s.c.records.Seal(packet)) })
-	return len(packet), nil
-}
-
-func (s secured) Read(packet []byte) (int, error) {
-	select {
-	case data := <-s.c.inbound:
-		return copy(packet, data), nil
-	case <-s.c.p.ctx.Done():
-		return 0, net.ErrClosed
 	}
 }

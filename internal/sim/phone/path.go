@@ -40,7 +40,9 @@ type path struct {
 	checkAt, unanswered, roundTrip time.Duration
 
 	handshake handshake.Session
-	early     [][]byte
+	// generation counts the times that keys were dropped.
+	generation int
+	early      [][]byte
 	// in and out are nil until the handshake has ended.
 	in, out *srtp.Context
 }
@@ -49,6 +51,9 @@ func (pa *path) ufrag() string { return fmt.Sprint("phone", pa.restarts) }
 
 func (pa *path) follow(a answer, restarts bool) {
 	if restarts || !pa.server.address.IsValid() {
+		if !bytes.Equal(a.fingerprint, pa.server.fingerprint) { // libwebrtc then starts DTLS and SCTP again.
+			pa.dropKeys()
+		}
 		pa.server, pa.starting, pa.checks = a, true, nil
 		pa.check(pa.p.cfg.Now())
 	}
@@ -111,10 +116,9 @@ func (pa *path) takeSTUN(d []byte, from netip.AddrPort, now time.Duration) {
 	if !asked || stun.NewShortTermIntegrity(pa.server.password).Check(m) != nil {
 		return
 	}
-	first := !pa.selected.IsValid()
 	pa.selected, pa.starting, pa.checks = netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), false, nil
 	pa.checkAt, pa.roundTrip = now+checkInterval, max(now-sent, 0)
-	if first {
+	if pa.in == nil && pa.handshake == nil {
 		pa.shakeHands()
 	}
 }
@@ -122,12 +126,20 @@ func (pa *path) takeSTUN(d []byte, from netip.AddrPort, now time.Duration) {
 func (pa *path) shakeHands() {
 	p := pa.p
 	var lasting handshake.RecordKeys
+	generation := pa.generation
+	do := func(f func()) {
+		p.do(func() {
+			if pa.generation == generation {
+				f()
+			}
+		})
+	}
 	pa.handshake = pa.certificate.Start(handshake.Client{
 		Fingerprint: pa.server.fingerprint, Passive: true,
-		Send:    func(datagram []byte) { p.do(func() { pa.send(datagram) }) },
+		Send:    func(datagram []byte) { do(func() { pa.send(datagram) }) },
 		Lasting: func(keys handshake.RecordKeys) { lasting = keys },
-		Agreed:  func(keys index.Material, _ [][]byte) { p.do(func() { pa.agree(keys.Bytes(), lasting) }) },
-		Failed:  func(err error) { p.do(func() { p.end(fmt.Errorf("its handshake has failed: %w", err)) }) },
+		Agreed:  func(keys index.Material, _ [][]byte) { do(func() { pa.agree(keys.Bytes(), lasting) }) },
+		Failed:  func(err error) { do(func() { p.end(fmt.Errorf("its handshake has failed: %w", err)) }) },
 	})
 }
 
@@ -154,7 +166,7 @@ func (pa *path) send(datagrams ...[]byte) { pa.socket.Send(datagrams, pa.selecte
 
 // sendRTCP takes any number of packets, and sends nothing for none.
 func (pa *path) sendRTCP(compound []byte) {
-	if len(compound) == 0 {
+	if len(compound) == 0 || pa.out == nil {
 		return
 	}
 	if sealed, err := pa.out.EncryptRTCP(nil, compound, nil); err == nil {
@@ -162,9 +174,16 @@ func (pa *path) sendRTCP(compound []byte) {
 	}
 }
 
-func (pa *path) close() {
+func (pa *path) dropKeys() {
 	if pa.handshake != nil {
 		pa.handshake.Cancel()
 	}
+	pa.handshake, pa.early, pa.in, pa.out = nil, nil, nil, nil
+	pa.generation++
+	pa.p.channel.close()
+}
+
+func (pa *path) close() {
+	pa.dropKeys()
 	_ = pa.socket.Close()
 }

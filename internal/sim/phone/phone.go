@@ -1,7 +1,8 @@
 // Package phone is a simulated client of LiveKit's protocol, cheap enough for thousands to run in one process.
 //
 // It has one peer connection, hears every microphone, and watches the videos that it is told to. It resumes as livekit-client
-// does, but keeps its socket through an ICE restart, and repeats no packet by itself. Its SCTP and SRTP are pion's.
+// does, but keeps its socket through an ICE restart, and repeats packets only once new keys have cost it its SCTP association.
+// Its SCTP and SRTP are pion's.
 package phone
 
 import (
@@ -38,7 +39,7 @@ type Config struct {
 
 	// OnAttached follows the join and each resume.
 	OnAttached func(conn client.Conn, sid string)
-	// OnKeys brings the server's SRTP key and salt, once the handshake has ended.
+	// OnKeys brings the server's SRTP key and salt, whenever a handshake has ended.
 	OnKeys func(key, salt []byte)
 	// OnParticipant brings each state of another's.
 	OnParticipant func(*livekitpb.ParticipantInfo)

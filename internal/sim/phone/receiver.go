@@ -47,6 +47,7 @@ type inbound struct {
 	// decoding says that no keyframe is needed. Otherwise one is asked for at askAt.
 	decoding bool
 	askAt    time.Duration
+	decoder  decoder
 }
 
 type position struct {
@@ -134,15 +135,17 @@ func (r *receiver) takeVideo(s *inbound, index uint64, payload []byte, jumped bo
 	}
 	var vp8 codecs.VP8Packet
 	part, err := vp8.Unmarshal(payload)
-	if err != nil || len(part) == 0 {
+	padding := err != nil || len(part) == 0
+	keyframe := !padding && vp8.S == 1 && part[0]&1 == 0
+	s.decoder.take(index, keyframe, now)
+	switch needed := !s.decoding || s.decoder.starved(now); {
+	case padding:
 		return nil
-	}
-	switch keyframe := vp8.S == 1 && part[0]&1 == 0; {
 	case keyframe:
 		s.decoding = true
 	case s.askAt == 0 && !s.decoding:
 		s.askAt = now + keyframeTimeout
-	case jumped || !s.decoding && now >= s.askAt:
+	case jumped || needed && now >= s.askAt:
 		s.askAt = now + keyframeTimeout
 		r.p.path.sendRTCP(feedback.AppendPLI(nil, receiverSSRC, s.ssrc))
 	}

@@ -184,7 +184,7 @@ func (s *sender) demand(m *livekitpb.Demand) {
 // Write sends a sample if the track is live, and keeps none of its bytes.
 func (t *Track) Write(sample client.Sample) error {
 	t.p.do(func() {
-		if t.live {
+		if t.live && t.p.path.out != nil {
 			t.send(t.layers[sample.Layer], sample, t.p.cfg.Now())
 		}
 	})

@@ -21,8 +21,10 @@ const (
 	pingInterval, pingTimeout = 2 * time.Second, 5 * time.Second
 	attemptTimeout            = 15 * time.Second
 	mostAttempts              = 10
-	javaScript                = 1
 )
+
+// android is the number of the SDK that a phone claims to be.
+const android = 3
 
 // retryDelay is livekit-client's wait before an attempt to resume.
 func retryDelay(failures int) time.Duration {
@@ -48,7 +50,7 @@ type signalling struct {
 
 func (s *signalling) dial() {
 	p := s.p
-	hello := &livekitpb.Hello{Client: &livekitpb.Hello_Client{Sdk: javaScript}, Settings: &livekitpb.Hello_Settings{}, Resume: s.sid != "", ParticipantSid: s.sid}
+	hello := &livekitpb.Hello{Client: &livekitpb.Hello_Client{Sdk: android}, Settings: &livekitpb.Hello_Settings{}, Resume: s.sid != "", ParticipantSid: s.sid}
 	packed := base64.URLEncoding.EncodeToString(session.Encode(&livekitpb.PackedHello{Hello: session.Encode(hello)}))
 	path, deadline := "/rtc/v1?"+url.Values{"access_token": {s.token}, "join_request": {packed}}.Encode(), p.cfg.Now()+attemptTimeout
 	go func() {
@@ -108,6 +110,7 @@ func (s *signalling) take(m *livekitpb.ToClient) {
 		s.attach()
 		s.send(&livekitpb.FromClient{Kind: &livekitpb.FromClient_Sync{Sync: &livekitpb.Sync{Subscribe: p.offers.subscribed(), Received: p.channel.received()}}})
 		p.sender.announce()
+		p.channel.repeat(kind.Resumed.GetLastSequence())
 		p.offers.restart()
 	case *livekitpb.ToClient_Token:
 		s.token = kind.Token

@@ -153,6 +153,8 @@ const (
 	// Zone is the last by name, and Cell the first, so that faults on several roles hit the same one.
 	Zone Which = "zone"
 	Cell Which = "cell"
+	// LeadersZone is that of the first shard's leader.
+	LeadersZone Which = "leaders-zone"
 )
 
 // String returns the target as a scenario spells it.

@@ -93,6 +93,7 @@ func (s *Scenario) read(node *yaml.Node) error {
 		}),
 		"duration":     duration(&s.Duration, time.Millisecond),
 		"warm_up_rate": whole(&s.WarmUpRate, 1, 1_000_000),
+		"plant":        boolean(&s.Plant),
 		"cluster":      s.Cluster.read,
 		"rooms":        func(n *yaml.Node) error { groups = n; return nil },
 		"faults":       func(n *yaml.Node) error { faults = n; return nil },

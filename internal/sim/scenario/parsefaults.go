@@ -166,7 +166,7 @@ func (t *Target) read(node *yaml.Node) error {
 		t.Which = Some
 		return whole(&t.Count, 1, maxProcesses)(part(which))
 	}
-	choices := []Which{Any, All, Busiest, LargestRoom, Minority, Majority, Host, Zone, Cell}
+	choices := []Which{Any, All, Busiest, LargestRoom, Minority, Majority, Host, Zone, Cell, LeadersZone}
 	switch {
 	case t.Role == Worker:
 		choices = append(choices, Successor)

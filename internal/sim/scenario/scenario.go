@@ -13,8 +13,10 @@ type Scenario struct {
 	Duration time.Duration
 	// WarmUpRate is how many of those join in a second. With 0, each generator goes as fast as it can.
 	WarmUpRate int
-	Cluster    Cluster
-	Groups     []Group
+	// Plant has a few people's media withheld after each fault, to show that the verdict would find such gaps.
+	Plant   bool
+	Cluster Cluster
+	Groups  []Group
 	// Faults are in the file's order, which need not be that of time.
 	Faults []Fault
 }

@@ -17,8 +17,9 @@ type Controls struct {
 	// Cores has the standstills of all its cores, Clients those of its generators', and Workers those of each worker's.
 	Cores, Clients check.Cores
 	Workers        map[string]check.Cores
-	// Silences are those of the paths from other hosts, by their index.
+	// Silences and Delays are those of the paths from other hosts, by their index.
 	Silences map[int][]check.Span
+	Delays   map[int]check.Delays
 	Traffic  []Traffic
 }
 
@@ -53,13 +54,13 @@ func (s *Share) Controls(_ Nothing, controls *Controls) error {
 	if err != nil {
 		return err
 	}
-	silences, err := s.prober.Silences()
+	silences, delays, err := s.prober.Measured()
 	if err != nil {
 		return err
 	}
 	*controls = Controls{
 		Cores: s.stopsOf(nil, stops), Clients: s.stopsOf(s.cluster.SpareCores(), stops),
-		Workers: map[string]check.Cores{}, Silences: map[int][]check.Span{},
+		Workers: map[string]check.Cores{}, Silences: map[int][]check.Span{}, Delays: map[int]check.Delays{},
 	}
 	for _, worker := range s.cluster.Processes(cluster.Worker) {
 		if worker.Local {
@@ -68,6 +69,11 @@ func (s *Share) Controls(_ Nothing, controls *Controls) error {
 	}
 	for host, spans := range silences {
 		controls.Silences[host] = s.fromStart(spans)
+	}
+	for host, steps := range delays {
+		for _, d := range steps {
+			controls.Delays[host] = append(controls.Delays[host], check.Delay{At: d.At.Sub(s.start), By: d.By})
+		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

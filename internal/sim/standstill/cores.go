@@ -23,11 +23,11 @@ func Cores() (Spans, error) {
 	}
 	all := Spans{}
 	for _, c := range children {
-		own, err := c.spans()
+		own, err := c.ask()
 		if err != nil {
 			return nil, err
 		}
-		maps.Copy(all, own)
+		maps.Copy(all, own.Spans)
 	}
 	return all, nil
 }
@@ -39,7 +39,7 @@ func sleep(questions *gob.Decoder, out io.Writer) error {
 	if err := questions.Decode(&core); err != nil {
 		return err
 	}
-	measured, looked := &record{spans: Spans{core: nil}}, make(chan struct{})
+	measured, looked := &record{measurements: measurements{Spans: Spans{core: nil}}}, make(chan struct{})
 	go func() {
 		// Each round begins at the last one's reading of the clock, so that no moment goes unmeasured.
 		for throttled, last := throttling(), time.Now(); ; {

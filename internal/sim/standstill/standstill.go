@@ -1,5 +1,5 @@
 // Package standstill has the controls that tell the machine's delays from lantern's: when a core stood still, as
-// one of a virtual machine does when its host is busy, and when the path from another host fell silent.
+// one of a virtual machine does when its host is busy, and when the path from another host fell silent or had a queue.
 // That is the only time that a test of real processes may discount.
 //
 // Each control is a child process that does nothing else, at real-time priority, so that neither a server that burns CPU
@@ -47,14 +47,25 @@ func init() {
 
 // record is what a control has measured, in its own process.
 type record struct {
-	mu    sync.Mutex
-	spans Spans
+	mu sync.Mutex
+	measurements
+}
+
+type measurements struct {
+	Spans  Spans
+	Delays map[int][]Delay
+}
+
+func (r *record) addDelay(host int, d Delay) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.Delays[host] = append(r.Delays[host], d)
 }
 
 func (r *record) add(key int, s Span) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.spans[key] = append(r.spans[key], s)
+	r.Spans[key] = append(r.Spans[key], s)
 }
 
 // serve answers each question with all the spans so far, until the parent has gone. It calls catchUp first.
@@ -65,7 +76,7 @@ func (r *record) serve(questions *gob.Decoder, out io.Writer, catchUp func()) er
 		}
 		catchUp()
 		r.mu.Lock()
-		err := answers.Encode(r.spans)
+		err := answers.Encode(r.measurements)
 		r.mu.Unlock()
 		if err != nil {
 			return err
@@ -97,7 +108,7 @@ func start(kind string, settings any) (*child, error) {
 	}
 	c := &child{cmd: cmd, input: in, questions: gob.NewEncoder(in), answers: gob.NewDecoder(out)}
 	if err = c.questions.Encode(settings); err == nil {
-		_, err = c.spans()
+		_, err = c.ask()
 	}
 	if err != nil {
 		c.stop()
@@ -106,14 +117,14 @@ func start(kind string, settings any) (*child, error) {
 	return c, nil
 }
 
-func (c *child) spans() (spans Spans, err error) {
+func (c *child) ask() (all measurements, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err := c.questions.Encode(true); err != nil {
-		return nil, err
+		return all, err
 	}
-	err = c.answers.Decode(&spans)
-	return spans, err
+	err = c.answers.Decode(&all)
+	return all, err
 }
 
 func (c *child) stop() {

@@ -71,11 +71,32 @@ func TestAProberNotesItsPeersSilence(t *testing.T) {
 	from := time.Now()
 	halt(t, probers[1].child, func() {})
 	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(nap) {
-		silences, err := probers[0].Silences()
+		silences, _, err := probers[0].Measured()
 		if total := Total(silences.Within(from, time.Now())); total >= stopped-2*least && len(silences[1]) > 0 {
 			return
 		} else if err != nil || time.Now().After(deadline) {
 			t.Fatalf("a stop of %v measured %v: %v", stopped, total, err)
 		}
+	}
+}
+
+type complaints struct{ errors, logs int }
+
+func (*complaints) Helper()                 {}
+func (c *complaints) Errorf(string, ...any) { c.errors++ }
+func (c *complaints) Logf(string, ...any)   { c.logs++ }
+
+func TestAMissIsAFailureUnlessACoreLostOverAFiftiethOfTheTime(t *testing.T) {
+	children, err := sleepers()
+	if len(children) == 0 {
+		t.Skip("real-time priority is refused", err)
+	}
+	var noisy, quiet complaints
+	w := Watch(&noisy)
+	halt(t, children[0], func() {})
+	w.Missed("a gap")
+	(&Watcher{t: &quiet, began: time.Now().Add(-time.Hour)}).Missed("a gap")
+	if noisy != (complaints{logs: 1}) || quiet != (complaints{errors: 1}) {
+		t.Errorf("a stop in a moment gave %+v, and one in an hour %+v", noisy, quiet)
 	}
 }

@@ -1,11 +1,15 @@
 package standstill
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // Test is the part of testing.TB that a Watcher needs.
 type Test interface {
 	Helper()
 	Errorf(format string, args ...any)
+	Logf(format string, args ...any)
 }
 
 // Watcher measures the cores of a test, from the moment that it was made. A thread is on one core at
@@ -73,6 +77,30 @@ func (w *Watcher) Total() time.Duration { return Total(w.Spans()) }
 
 // Elapsed returns the time so far in which the machine ran.
 func (w *Watcher) Elapsed() time.Duration { return time.Since(w.began) - w.Total() }
+
+// NotJudged begins what a test prints of a limit that the machine kept it from judging. The queue of tests lists those lines.
+const NotJudged = "NOT JUDGED: "
+
+// Excuse says how much a core lost of some time, or is empty if that was too little to keep a limit from being judged.
+func Excuse(lost, of time.Duration) string {
+	const mostLost = 0.02
+	if lost.Seconds() <= mostLost*of.Seconds() {
+		return ""
+	}
+	return fmt.Sprintf(", but a core stood still for %v of %v", lost.Round(time.Millisecond), of.Round(time.Millisecond))
+}
+
+// Missed fails the test for something that needs a machine which keeps time, unless the controls show that this one did not.
+// Either way the test goes on. It is never for a promise of safety.
+func (w *Watcher) Missed(format string, args ...any) {
+	w.t.Helper()
+	what := fmt.Sprintf(format, args...)
+	if excuse := Excuse(w.Total(), time.Since(w.began)); excuse != "" {
+		w.t.Logf("%s", NotJudged+what+excuse)
+	} else {
+		w.t.Errorf("%s", what)
+	}
+}
 
 // Longest returns the longest single standstill of any core so far.
 func (w *Watcher) Longest() (longest time.Duration) {

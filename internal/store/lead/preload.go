@@ -76,14 +76,6 @@ func (t *Term) loaded(worker *subscriber, room *roomlog.Room) preload {
 	return p
 }
 
-// renewPreload is for a standby that is about to be relieved, since the room will be drained to it. It then keeps its copy as it would a new one.
-func (t *Term) renewPreload(worker *subscriber, name string) {
-	if p := t.loaded(worker, t.table.Room(name)); p.position > 0 {
-		p.at = t.now
-		t.preloads.sent[name] = p
-	}
-}
-
 // unloadedSize estimates the bytes of the Prepare that follows a preload.
 func unloadedSize(room *roomlog.Room, p preload) int {
 	if p.position == 0 {

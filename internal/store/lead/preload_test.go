@@ -54,7 +54,7 @@ func TestAStandbyServesNoLaterEpochAndNoOtherCause(t *testing.T) {
 
 	s, _, _ = withPreload(t)
 	s.view[0].Heartbeat.Stopping = true
-	s.commit("w1: standbys r w1/1>", "w2: standbys r w1/1>", "w2: prepare r w1/1, 0 records") // A drain still waits for its answer.
+	s.commit("w2: prepare r w1/1, 0 records") // A drain still waits for its answer.
 }
 
 func TestAStandbyLapsesWithTimeAndWithASync(t *testing.T) {
@@ -132,7 +132,7 @@ func TestADrainToTheStandbyNeedsOnlyTheNewerRecords(t *testing.T) {
 	s, workers := withStandby(t)
 	s.commit()
 	s.view[0].Heartbeat.Stopping = true
-	s.commit("w1: standbys r w1/1>", "w2: standbys r w1/1>", "w2: prepare r w1/1, 0 records")
+	s.commit("w2: prepare r w1/1, 0 records")
 	s.term.Handle(workers[1], &clusterpb.ToStore{Kind: &clusterpb.ToStore_Reload{Reload: &clusterpb.Reload{Room: "r", Epoch: 1}}})
 	s.sent("w2: prepare r w1/1, 1 records")
 }

@@ -69,7 +69,6 @@ func (t *Term) plan(move placement.Move) {
 	case successor == nil:
 		t.claim(move, 0)
 	default:
-		t.renewPreload(successor, move.Room)
 		p := &preparation{Move: move, from: from, began: t.now}
 		t.preparing[move.Room], t.round.prepares = p, append(t.round.prepares, p)
 	}

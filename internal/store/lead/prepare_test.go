@@ -11,7 +11,7 @@ func whilePreparing(t *testing.T) (s *service, w1, w2 *Peer) {
 	s, w1, w2, _ = withRoom(t)
 	s.view[0].Heartbeat.Stopping, s.step = true, prepareLimit/4
 	s.append(w1, 1, 2, nil)
-	s.commit("w1: ack r@2", "w1: standbys r w1/1>", "w2: standbys r w1/1>", "w2: prepare r w1/1, 2 records")
+	s.commit("w1: ack r@2", "w2: prepare r w1/1, 2 records")
 	return s, w1, w2
 }
 
@@ -29,7 +29,7 @@ func TestADrainedRoomGoesOnUntilItsSuccessorHasLoadedIt(t *testing.T) {
 		t.Errorf("the workers are shown as %v", status)
 	}
 	s.prepared(w2, 1)
-	s.commit("g: directory r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_DRAINED, 2 records after 2")
+	s.commit("g: directory r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_DRAINED, 2 records after 2", "w2: standbys r w2/2>")
 }
 
 func TestASuccessorGetsTheWholeLogIfItIsLateOrTheLogWasTrimmed(t *testing.T) {
@@ -37,25 +37,25 @@ func TestASuccessorGetsTheWholeLogIfItIsLateOrTheLogWasTrimmed(t *testing.T) {
 	for range 3 {
 		s.commit()
 	}
-	s.commit("g: directory r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_DRAINED, 3 records")
+	s.commit("g: directory r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_DRAINED, 3 records", "w2: standbys r w2/2>")
 
 	s, w1, w2 := whilePreparing(t)
 	s.append(w1, 1, 3, nil)
 	s.term.Handle(w1, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Snapshot{Snapshot: &clusterpb.Snapshot{Room: "r", Epoch: 1, Position: 3, KeepFrom: 4}}})
 	s.prepared(w2, 1)
-	s.commit("w1: ack r@3", "g: directory r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_DRAINED, 1 records")
+	s.commit("w1: ack r@3", "g: directory r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_DRAINED, 1 records", "w2: standbys r w2/2>")
 }
 
 func TestAnOwnerThatFailsDuringAPreparationIsReplacedAtOnce(t *testing.T) {
 	s, _, _ := whilePreparing(t)
 	s.view[0].Silence = prepareLimit
-	s.commit("g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 3 records")
+	s.commit("g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 3 records", "w2: standbys r w2/2>")
 }
 
 func TestASuccessorThatFailsDuringAPreparationCostsTheRoomNothing(t *testing.T) {
 	s, w1, _ := whilePreparing(t)
 	s.view[1].Closed = true
-	s.commit("g: directory -w2")
+	s.commit("g: directory -w2", "w1: standbys r w1/1>", "w2: standbys r w1/1>")
 	for range 8 {
 		s.append(w1, 1, 2, nil)
 		s.commit("w1: ack r@2")
@@ -66,10 +66,10 @@ func TestARoomThatEndsOrIsReleasedDuringAPreparationIsNotDrained(t *testing.T) {
 	s, w1, w2 := whilePreparing(t)
 	s.release(w1, 1, clusterpb.Release_REASON_ENDED)
 	s.prepared(w2, 1)
-	s.commit("w1: revoke r/1 for nobody", "g: directory r=w0/1")
+	s.commit("w1: revoke r/1 for nobody", "g: directory r=w0/1", "w2: standbys r /0>")
 
 	s, w1, w2 = whilePreparing(t)
 	s.release(w1, 1, clusterpb.Release_REASON_RECLAIM)
 	s.prepared(w2, 1)
-	s.commit("g: directory r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_RELEASED, 1 records after 2")
+	s.commit("g: directory r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_RELEASED, 1 records after 2", "w2: standbys r w2/2>")
 }

@@ -18,7 +18,7 @@ type standbyNews struct {
 
 // commitStandbys adds the placer's new choices to the batch.
 func (t *Term) commitStandbys() {
-	for _, s := range t.Placer.NewStandbys() {
+	for _, s := range t.Placer.NewStandbys(func(room string) bool { return t.preparing[room] != nil }) {
 		if former := t.pendingBatch.Standby(s.Room).GetId(); former != s.Worker.GetId() {
 			t.round.standbys = append(t.round.standbys, standbyNews{s.Room, former})
 			t.pendingBatch.SetStandby(s.Room, s.Worker)

@@ -36,6 +36,30 @@ func TestAStandbyTakesOverAndIsReplaced(t *testing.T) {
 	s.commit()
 }
 
+// Until the claim, the room's clients must keep their pairs with its destination.
+func TestADrainsClaimBringsTheNextStandby(t *testing.T) {
+	s, workers := withStandby(t)
+	s.startMeeting(workers[0])
+	s.view[0].Heartbeat.Stopping, s.step = true, prepareLimit/4
+	s.commit("w2: prepare r w1/1, 1 records")
+	s.prepared(workers[1], 1)
+	s.commit("w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_DRAINED, 1 records after 2", "w2: standbys r w2/2>w3", "w3: standbys r w2/2>w3")
+}
+
+func TestANewLeaderKnowsTheFormerStandby(t *testing.T) {
+	s, workers := withStandby(t)
+	s.startMeeting(workers[0])
+	s.view[1].Heartbeat.Stopping = true
+	s.commit("w1: standbys r w1/1>w3", "w2: standbys r w1/1>w3", "w3: standbys r w1/1>w3")
+	s.worker() // A fresh choice would be this one.
+	s.elect()
+	s.view[0].Closed, s.view[2].Closed = true, true
+	s.commit()
+	if owner := s.table.Room("r").Claim.GetOwner(); owner.GetName() != "w2" {
+		t.Errorf("the room went to %v", owner)
+	}
+}
+
 func TestAFormerStandbyIsTold(t *testing.T) {
 	s, workers := withStandby(t)
 	s.view[1].Heartbeat.Stopping = true

@@ -101,7 +101,8 @@ func (m *Member) HandOver(ctx context.Context) {
 // HandOverToFitter passes the lead only to a node that would do well with it, and reports whether it did.
 func (m *Member) HandOverToFitter(ctx context.Context) bool {
 	self := m.status()
-	ctx, cancel := context.WithTimeout(ctx, m.peers.within(handOverTimeout))
+	// A starved leader is slow at each of the three steps: asking, bringing the heir up to date, and hearing of its election.
+	ctx, cancel := context.WithTimeout(ctx, m.peers.within(3*handOverTimeout))
 	defer cancel()
 	heir, ok := m.survey(ctx, self.wouldLeaveTo).find(self.wouldLeaveTo)
 	return ok && m.Leading() && m.Raft().Transfer(ctx, heir.ID) == nil

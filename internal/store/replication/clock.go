@@ -1,11 +1,13 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 const (
@@ -19,6 +21,9 @@ const (
 	// The first waits for the others to notice.
 	firstStandsAfter = 5 * time.Millisecond
 	nextStandsAfter  = 25 * time.Millisecond
+
+	// A hurried follower gives its leader leastPatience, of which it must itself have run for leastQuietTicks.
+	leastPatience, leastQuietTicks = 80 * time.Millisecond, 3
 
 	// SlowWrite is how long a write may have waited for the disk of a node that is to take the lead.
 	SlowWrite = 100 * time.Millisecond
@@ -41,7 +46,9 @@ func (n *Node) tick(ctx context.Context) {
 			if ticks%max(n.stretch(), n.distanceStretch()) == 0 && !n.awaitsDisk() {
 				r.Tick()
 			}
+			n.keepTransferring(r)
 			n.sparing.tick()
+			n.contact.quietTicks++
 		})
 	}
 }
@@ -73,11 +80,59 @@ func (n *Node) Stand() {
 // node's link broke, the others still have their leader, and refuse the pre-vote.
 func (n *Node) hungUp(peer uint64) {
 	n.step(func(r *raft.RawNode) {
-		if peer != n.leader {
-			return
+		if peer == n.leader {
+			n.standInTurn(r)
 		}
-		_ = r.ForgetLeader()
-		ahead := slices.DeleteFunc(n.at.Members.confState().GetVoters(), func(id uint64) bool { return id == peer || id >= n.id })
-		time.AfterFunc(firstStandsAfter+time.Duration(len(ahead))*nextStandsAfter, n.Stand)
 	})
+}
+
+// contact is a follower's last from its leader.
+type contact struct {
+	leader     uint64
+	at         time.Time
+	quietTicks int
+	// abandoned is when the node last gave that leader up.
+	abandoned time.Time
+}
+
+func (n *Node) noteContact(m *raftpb.Message) {
+	if n.leader != raft.None && m.GetFrom() == n.leader {
+		n.contact = contact{leader: n.leader, at: time.Now()}
+	}
+}
+
+// Hurry shortens the election timeout, while a verdict waits for a leader. A leader that has fallen silent together with a worker
+// has most likely shared its machine, and is given no more patience than that had. As in hungUp, most voters must agree.
+func (n *Node) Hurry(patience time.Duration) {
+	n.step(func(r *raft.RawNode) {
+		c := &n.contact
+		isSilent := c.leader != raft.None && c.leader != n.id && c.quietTicks >= leastQuietTicks && time.Since(c.at) >= max(patience, leastPatience)
+		isUnreplaced := n.leader == c.leader || n.leader == raft.None && n.term == n.ledTerm
+		// Pre-votes are refused by a node that has yet to give the leader up, so they may need repeating.
+		isUnderWay := time.Since(c.abandoned) < n.roundOfCandidates()
+		if isUnreplaced && !isUnderWay && isSilent { //mutant:hurry-needs-silence
+			n.standInTurn(r)
+		}
+	})
+}
+
+// SetStarved says whether the node's machine is too short of CPU for it to lead well.
+func (n *Node) SetStarved(starved bool) { n.starved.Store(starved) }
+
+// standInTurn gives the leader up, and has the node stand after those with lower ids. A starved node lets all others go first.
+func (n *Node) standInTurn(r *raft.RawNode) {
+	former := cmp.Or(n.leader, n.contact.leader)
+	n.contact.abandoned = time.Now()
+	_ = r.ForgetLeader()
+	ahead := slices.DeleteFunc(n.at.Members.confState().GetVoters(), func(id uint64) bool { return id == former || id >= n.id })
+	wait := firstStandsAfter + time.Duration(len(ahead))*nextStandsAfter
+	if n.starved.Load() { //mutant:starved-stands-last
+		wait += n.roundOfCandidates()
+	}
+	time.AfterFunc(wait, n.Stand)
+}
+
+// roundOfCandidates is how long it takes for every voter to have stood, and been answered.
+func (n *Node) roundOfCandidates() time.Duration {
+	return time.Duration(n.at.Members.Voters())*nextStandsAfter + 2*n.RoundTrip()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3"
 )
@@ -23,6 +24,8 @@ type leadership struct {
 	configured uint64
 	// proposals are the batches that have yet to commit, in order.
 	proposals []proposal
+	// heir is the node that a Transfer is waiting for, or 0.
+	heir uint64
 }
 
 type proposal struct {
@@ -109,6 +112,19 @@ func (n *Node) Reconfigure(ctx context.Context, decide func(Members) (Change, Me
 
 // Transfer asks the leader to pass the lead to a voter, and waits until that has it.
 func (n *Node) Transfer(ctx context.Context, to uint64) error {
-	n.step(func(r *raft.RawNode) { r.TransferLeader(to) })
+	n.step(func(r *raft.RawNode) {
+		n.lead.heir = to
+		r.TransferLeader(to)
+	})
+	defer n.step(func(*raft.RawNode) { n.lead.heir = raft.None })
 	return n.await(ctx, func() (bool, error) { return n.leader == to, nil })
+}
+
+// keepTransferring follows each tick. Raft gives a transfer up after one election timeout, which is less than
+// a slow or distant leader takes to bring its heir up to date. The term that it would begin then makes the heir lag again.
+func (n *Node) keepTransferring(r *raft.RawNode) {
+	heir := n.lead.heir
+	if heir != raft.None && n.leader == n.id && time.Since(n.answered[heir]) < n.contactLasts() {
+		r.TransferLeader(heir) //mutant:keep-transferring
+	}
 }

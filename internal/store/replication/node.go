@@ -13,6 +13,7 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -52,6 +53,8 @@ type Node struct {
 	beforeWrite func()
 	afterWrite  func(*logfile.File, Checkpoint) error
 
+	starved atomic.Bool
+
 	mu sync.Mutex
 	// stop ends what Resume began, and waits for that.
 	stop func()
@@ -69,6 +72,7 @@ type Node struct {
 	ledTerm uint64
 	lead    leadership
 	sparing sparing
+	contact contact
 	// state is Raft's, and stood when that last became a pre-candidate.
 	state raft.StateType
 	stood time.Time
@@ -215,6 +219,7 @@ func (n *Node) receive(m *raftpb.Message) {
 			return
 		}
 		n.noteAnswer(m)
+		n.noteContact(m)
 		if m.GetType() != raftpb.MsgSnap || m.GetSnapshot().GetMetadata().GetIndex() <= n.committed {
 			n.stepMessage(m)
 		} else if m.GetTerm() >= n.term {
@@ -322,7 +327,7 @@ func (n *Node) follow(leader, term uint64) {
 	n.lead.answer(n.lead.tip, ErrNotLeading)
 	n.leader, n.term, n.lead = leader, term, leadership{tip: n.last, configured: n.last}
 	if leader != raft.None {
-		n.ledTerm = term
+		n.ledTerm, n.contact = term, contact{leader: leader, at: time.Now()}
 	}
 	close(n.elected)
 	n.elected = make(chan struct{})

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/internal/worker/handoff"
+	"github.com/lanternwork/lantern/internal/worker/readings"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -39,6 +40,7 @@ type Host struct {
 	Keys        replica.Sealer
 	Plane       *plane.Plane
 	Handoffs    *handoff.Hub
+	Readings    *readings.Exchange
 	// Webhooks may be nil.
 	Webhooks *webhook.Sender
 	// Now is monotonic, and Wall is the clock that tokens are dated by.

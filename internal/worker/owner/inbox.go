@@ -51,6 +51,16 @@ func (o *Owner) SetStandby(standby *logpb.Worker) {
 	o.Post(func() { o.transports.setStandby(standby) })
 }
 
+// Streaming reports whether anybody in the room has lately sent media.
+func (o *Owner) Streaming() bool { return o.media.Streaming() }
+
+// ReadMeters has the owner tell its standby of everybody's bytes, or of those whose count has grown enough.
+func (o *Owner) ReadMeters(everybody bool) {
+	if o.meters.asked.CompareAndSwap(false, true) {
+		o.postBrief(func() { o.meters.read(o.transports.standby, everybody) })
+	}
+}
+
 // Backfill takes a page of the records from before the snapshot.
 func (o *Owner) Backfill(page *clusterpb.History) { o.Post(func() { o.backfill(page) }) }
 

@@ -39,6 +39,7 @@ type Owner struct {
 	audience    *audience
 	talkers     *talkers
 	qualities   *qualities
+	meters      *meters
 	summaries   *summaries
 	guestList   *guestList
 	waitingRoom *waitingRoom
@@ -83,6 +84,8 @@ func New(host *Host, shard int, assign *clusterpb.Assign, prepared *Preparation)
 	o.talkers = &talkers{ownership: shared, people: o.people, audience: o.audience}
 	o.qualities = &qualities{ownership: shared, people: o.people, audience: o.audience}
 	o.summaries = &summaries{ownership: shared, journal: o.journal, people: o.people, senders: map[uint32]*person{}}
+	o.meters = &meters{ownership: shared, people: o.people}
+	o.summaries.meters = o.meters
 	o.journal.summariesOf = o.summaries.endedBy
 	o.guestList = &guestList{ownership: shared, journal: o.journal, audience: o.audience}
 	o.meeting = &meeting{ownership: shared, journal: o.journal, webhooks: o.webhooks, refusedUs: assign.RefusedUs, saving: assign.Saving}
@@ -152,6 +155,7 @@ func (o *Owner) tick() {
 		o.talkers.settle(now)
 		o.qualities.tick(now)
 		o.transports.postRoutes()
+		o.transports.renewUnresumed()
 		o.summaries.tick(now)
 		o.demands.lower(now)
 		o.playable.review()
@@ -167,6 +171,8 @@ func (o *Owner) tick() {
 func (o *Owner) committed(through uint64) { //mutant:apply-committed
 	o.journal.commit(through, func(p replica.Proposal) {
 		began := o.clock()
+		// A publisher begins to send once her track is acknowledged, and must know its codec by then.
+		o.playable.add(p.Event.GetPublished())
 		o.audience.deliver(p.Position)
 		o.webhooks.add(p.Entry)
 		logEvent(o.log, o.people, p.Event)
@@ -262,7 +268,6 @@ func (o *Owner) addTrack(track *signalpb.Track) {
 	p.tracks = append(p.tracks, track.Id)
 	o.summaries.senders[track.Id] = p
 	o.demands.add(track)
-	o.playable.add(track)
 	o.media.Publish(track)
 }
 

@@ -19,8 +19,9 @@ type playable struct {
 	publishers map[uint32]uint32
 }
 
+// add takes nil too.
 func (all *playable) add(track *signalpb.Track) {
-	if len(track.BetterCodecs) == 0 {
+	if len(track.GetBetterCodecs()) == 0 {
 		return
 	}
 	if len(all.publishers) == 0 {

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -12,8 +13,33 @@ import (
 // postAfter is how long signalling has to bring somebody her route, before that goes by the media path.
 const postAfter = time.Second / 2
 
+// After that, a successor that has renewed somebody's SSRCs posts her route every renewalSpacing, for renewalSpan.
+const renewalSpacing, renewalSpan = 100 * time.Millisecond, 2 * time.Second
+
+// renewUnresumed runs at each tick. After a store outage a successor sends nobody anything until her resume, which may never come.
+func (t *transports) renewUnresumed() {
+	wait := t.since + postAfter - t.clock()
+	if !t.afterOutage || wait < -renewalSpan {
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(t.people)) {
+		p := t.people[id]
+		switch {
+		case len(p.sessions) > 0 || !p.keyed || !t.takesPosts(p):
+		case wait > 0:
+			t.tickWithin(wait)
+		case !p.connected() || p.confirm:
+			p.peer.RenewAll() //mutant:renew-unresumed
+			t.tickWithin(renewalSpacing)
+		}
+	}
+}
+
 // postRoutes runs at each tick. So somebody with no signalling learns of new standbys and SSRCs, and of a drain's successor.
 func (t *transports) postRoutes() {
+	if wait := max(t.since, t.appointed) + postAfter + busyTickInterval - t.clock(); wait > 0 {
+		t.tickWithin(wait) // The next tick could be a second later, and until then she would not outlast a crash.
+	}
 	var due []uint32
 	for id, p := range t.people {
 		if t.lacksSignalling(p) { //mutant:post-routes
@@ -32,13 +58,25 @@ func (t *transports) lacksSignalling(p *person) bool {
 	if len(p.sessions) == 0 {
 		return now-max(t.since, p.detachedAt) >= postAfter
 	}
-	lacksStandby := t.appointment != 0 && p.knownStandby != t.appointment && now-t.appointed >= postAfter
+	needsStandby := t.appointment != 0 && !p.peer.Transport.Relayed
+	lacksStandby := needsStandby && p.knownStandby != t.appointment && now-t.appointed >= postAfter
 	return now-p.routed >= postAfter && (lacksStandby || p.confirm || p.relayed)
 }
 
+func (t *transports) takesPosts(p *person) bool {
+	return t.state.Member(p.id).GetCredentials().GetTransport().GetRoutesInMedia()
+}
+
+// tellNews sends somebody a route that cannot wait for the next tick.
+func (t *transports) tellNews(p *person) {
+	t.tell(p, t.route(p))
+	if len(p.sessions) == 0 && t.lacksSignalling(p) {
+		t.postRoute(p)
+	}
+}
+
 func (t *transports) postRoute(p *person) {
-	// A relay follows the room by itself, and passes on no check that could confirm an SSRC.
-	if !p.connected() || p.peer.Transport.Relayed || !t.state.Member(p.id).GetCredentials().GetTransport().GetRoutesInMedia() {
+	if !p.connected() || !t.takesPosts(p) {
 		return
 	}
 	message, _ := proto.Marshal(&signalpb.ServerMessage{Epoch: t.epoch, Kind: &signalpb.ServerMessage_Route{Route: t.route(p)}}) // A route has nothing that could fail.

@@ -19,7 +19,7 @@ const (
 	// Without signalling the client cannot learn its new route, however healthy it is.
 	CutOffWindow = 5 * time.Minute
 	// GatewayLossTimeout is how long a participant whose DTLS ends in a gateway may be without that, whatever her media does.
-	// Her data channels are dead meanwhile, and unanswered checks are all that some clients notice.
+	// Her data channels are dead meanwhile, and unanswered checks are all that some clients notice. Time in which no gateway reaches a worker does not count.
 	GatewayLossTimeout = 10 * time.Second
 	// absenceStep is how often a growing absence is logged, so that the next owner goes on with the count.
 	absenceStep = 5 * time.Second
@@ -94,6 +94,9 @@ func (a *attendance) check(now time.Duration) {
 		}
 		if room.HasGatewayDTLS(member) { //mutant:tether
 			window, p.absentSince = GatewayLossTimeout, absentSince
+			if status := a.host.Shards.last(a.shard); status.GetNoGateways() || status.GetAllBlind() { //mutant:await-gateways
+				p.absentSince = a.awake
+			}
 		}
 		if seconds := a.absenceToLog(p, window); seconds != member.AbsentS {
 			absences = append(absences, &logpb.Absence{Participant: id, Seconds: seconds})

@@ -20,6 +20,8 @@ const (
 	// maxQualities bounds a list that goes to everybody, just when a network is in trouble.
 	maxQualities = 100
 	maxPath      = 40
+	// A room of fewPeople or more hears of newcomers' good connections at most every newcomersEvery. One that fills would else cost everybody a packet a second.
+	fewPeople, newcomersEvery = 8, 4 * time.Second
 	// noMediaAfter is how long somebody may have no media connection before the log and the metrics say so.
 	noMediaAfter = 10 * time.Second
 )
@@ -32,6 +34,8 @@ type qualities struct {
 	audience *audience
 	// message is nil until this owner has had time to measure.
 	message *clusterpb.FromWorker
+	// told is when it was last sent to everybody.
+	told time.Duration
 }
 
 func (q *qualities) measure(p *person, stats plane.PeerStats) {
@@ -87,10 +91,21 @@ func (q *qualities) tick(now time.Duration) {
 	if len(news.Participants) == 0 && news.MeasuredThrough == 0 && q.message == nil {
 		return // It says no more than an Attached does.
 	}
-	if !proto.Equal(news, q.message.GetMessage().GetQualities()) {
-		q.message = q.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Qualities{Qualities: news}})
+	told := q.message.GetMessage().GetQualities()
+	waits := len(q.people) >= fewPeople && now-q.told < newcomersEvery && onlyAddsNewcomers(told, news)
+	if !waits && !proto.Equal(news, told) {
+		q.message, q.told = q.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Qualities{Qualities: news}}), now
 		q.audience.broadcast(q.message, q.audience.crowdWait())
 	}
+}
+
+// onlyAddsNewcomers reports that all the news is of people who were unknown, and are in no trouble.
+func onlyAddsNewcomers(told, news *signalpb.Qualities) bool {
+	isNewcomer := func(id uint32) bool { return id > told.GetMeasuredThrough() }
+	return news.MeasuredThrough > told.GetMeasuredThrough() && proto.Equal(told, &signalpb.Qualities{
+		SendersOnly: news.SendersOnly, Participants: news.Participants, MeasuredThrough: told.GetMeasuredThrough(),
+		Unmeasured: slices.DeleteFunc(slices.Clone(news.Unmeasured), isNewcomer),
+	})
 }
 
 // settle brings one participant's level up to date, and logs what has changed.

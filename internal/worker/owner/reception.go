@@ -95,8 +95,9 @@ func (r *reception) serve() {
 		// must then go on changing SSRCs here, which takes a way to the clients.
 		successorInDoubt := r.phase == Replaced && (s.resume.GetFallback() || !r.storeUp())
 		fallback := s.resume != nil && successorInDoubt //mutant:fallback-resume
-		if r.phase == Running && !s.command.GetInspect() {
+		if r.phase == Running && !s.command.GetInspect() && !r.serving {
 			r.startServing()
+			r.proveRunning()
 		}
 		switch {
 		case s.ended.Load():

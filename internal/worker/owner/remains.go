@@ -3,8 +3,10 @@ package owner
 import (
 	"sort"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // remainsHistory is how many bytes of the newest records go back to the store, for feeds and webhooks that are behind.
@@ -24,6 +26,8 @@ func (o *Owner) remains() *clusterpb.ToStore {
 	state := o.state.Snapshot()
 	// A later owner may have been lost with the log, and have used the next blocks. So the next claim is a break.
 	state.Unvouched = true //mutant:recall-breaks
+	// A new era ends every session before its owner has begun, and only this one has their whole counts.
+	state.LastSummaries = o.summaries.endedBy(room.End(signalpb.End_REASON_STORE_RESET).Event)
 	return remainsMessage(&clusterpb.Remains{
 		Log: &logpb.Log{
 			Room: o.name, Claim: o.claim, Snapshot: mustMarshal(state), SnapshotPosition: j.Last(),

@@ -57,6 +57,7 @@ type summaries struct {
 	*ownership
 	journal *journal
 	people  people
+	meters  *meters
 	// senders has the publisher of each track, and of those in ended.
 	senders map[uint32]*person
 	ended   []endedTrack
@@ -96,7 +97,7 @@ func (s *summaries) measure(p *person, c *connection, q forward.Quality) {
 // reconnected notes that a client has given its media connection up, which that connection can no longer show.
 func (s *summaries) reconnected(p *person) {
 	now := s.clock()
-	s.countLastBytes(p)
+	s.meters.countLast(p)
 	p.replaced = new(p.transport)
 	p.unlogged.Reconnects++
 	for _, sign := range []summary.Sign{summary.UplinkLossy, summary.DownlinkBad} {
@@ -164,7 +165,7 @@ func (s *summaries) tick(now time.Duration) {
 
 // sample counts the time since the last call, as having been the way that the connection is now.
 func (s *summaries) sample(p *person, now time.Duration) {
-	s.countBytes(p, now)
+	s.meters.count(p, now)
 	t, c := p.unlogged, &p.connection
 	interval, elapsedMs := summary.Span{From: p.counted, To: now}, uint64(max(now.Milliseconds()-p.counted.Milliseconds(), 0))
 	p.counted, t.MeasuredMs, t.Relayed = now, t.MeasuredMs+elapsedMs, t.Relayed || p.peer.Transport.Relayed
@@ -240,7 +241,7 @@ func (e *experience) tallyIsDue(member *logpb.Member, now time.Duration) bool {
 
 func (e *experience) takeTally(now time.Duration) *logpb.Tally {
 	t := e.unlogged
-	e.unlogged = (&logpb.Tally{Participant: t.Participant})
+	e.unlogged, e.usage.tallied = &logpb.Tally{Participant: t.Participant}, true
 	if troubled(t) {
 		e.troubleLogged = now
 	}
@@ -253,13 +254,16 @@ func (s *summaries) of(member *logpb.Member) *signalpb.Summary {
 	if p == nil { // Her join has yet to commit.
 		return summary.Of(member, nil, now)
 	}
-	s.countLastBytes(p)
+	s.meters.countLast(p)
 	uncounted := &logpb.Tally{MeasuredMs: uint64(max(now-p.counted, 0).Milliseconds())}
 	return summary.Of(member, summary.Sum(p.unlogged, uncounted), now)
 }
 
 // endedBy returns the summaries of the sessions that an event is about to end.
 func (s *summaries) endedBy(event *signalpb.Event) (all []*signalpb.Summary) {
+	if event.GetEnded() != nil && s.state.Interrupted() {
+		return s.state.LastSummaries()
+	}
 	var members []*logpb.Member
 	if left := s.state.Member(event.GetLeft().GetParticipant()); left != nil {
 		members = append(members, left)

@@ -44,6 +44,7 @@ func (o *Owner) load(assign *clusterpb.Assign, prepared *Preparation) error {
 	}
 	o.transports.lineage = cmp.Or(o.claim.Lineage, o.host.Store.Lineage(o.shard)) // A new era's claims name none.
 	o.restore(&loaded.keyring, drained)
+	o.meters.awaitReadings()
 	if drained { //mutant:await-handoff
 		o.incoming.heard = o.clock()
 		o.tickWithin(busyTickInterval)
@@ -66,6 +67,7 @@ func (o *Owner) restore(keyring *keyring, drained bool) {
 		}
 	}
 	for _, track := range o.state.Tracks() {
+		o.playable.add(track)
 		o.addTrack(track)
 	}
 	o.media.Restore(keyed, drained)
@@ -79,8 +81,8 @@ func (o *Owner) begin() {
 		p := o.people[r.Peer.ID]
 		p.ssrcs, p.confirm = r.SSRCs, r.Confirm
 	}
-	afterOutage := o.host.outages[o.shard].met(o.state.Started()-o.offset, o.host.Now())
-	arrival := plane.Takeover{Claimed: claimedAt(o.claim), Proof: o.transports.proof, AfterOutage: afterOutage}
+	o.transports.afterOutage = o.host.outages[o.shard].met(o.state.Started()-o.offset, o.host.Now())
+	arrival := plane.Takeover{Claimed: claimedAt(o.claim), Proof: o.transports.proof, AfterOutage: o.transports.afterOutage}
 	if !arrival.AfterOutage {
 		o.attendance.inheritAbsences() // The log has nobody's return during an outage.
 		o.meeting.inheritWait()

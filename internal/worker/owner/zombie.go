@@ -82,3 +82,11 @@ func (o *ownership) tellFailedOwners() {
 		o.host.Handoffs.Evict(request)
 	}
 }
+
+// proveRunning writes to the log, if an earlier owner's drain may have failed. Where no
+// message reaches that owner, it goes on until the store shows an entry of a later one.
+func (r *reception) proveRunning() {
+	if len(r.state.FailedOwners()) > 1 {
+		r.journal.propose(&logpb.Entry{Detail: &logpb.Entry_Checkpoint{Checkpoint: &logpb.Checkpoint{}}})
+	}
+}

@@ -13,13 +13,19 @@ export function choose(choice: Choice, on: boolean): void {
   sessionStorage.setItem(choice, String(on));
 }
 
+/** Whether the camera can be opened without a prompt. */
+export async function mayUseCamera(): Promise<boolean> {
+  const permission = await navigator.permissions?.query({ name: "camera" }).catch(() => undefined);
+  return permission?.state === "granted";
+}
+
 /** Lobby runs the switches and the camera's preview that come before joining. */
 export class Lobby {
   readonly #video = find<HTMLVideoElement>("#preview");
   #capture: Promise<MediaStream | undefined> | undefined;
   #closed = false;
 
-  constructor() {
+  constructor(cameraAllowed: boolean) {
     for (const choice of Object.keys(defaults) as Choice[]) {
       const box = find<HTMLInputElement>(`[name="${choice}"]`);
       box.checked = chosen(choice);
@@ -31,10 +37,7 @@ export class Lobby {
     }
     find("#look").onclick = () => this.#preview();
     // Nobody should meet a permission prompt before they have asked for anything.
-    navigator.permissions?.query({ name: "camera" }).then(
-      ({ state }) => (state === "granted" ? this.#preview() : undefined),
-      () => {},
-    );
+    if (cameraAllowed) this.#preview();
   }
 
   close(): void {
@@ -49,6 +52,8 @@ export class Lobby {
       return undefined;
     });
     this.#capture = capture;
+    // The picture has its place before the camera answers, or its coming would move Join from under a click.
+    this.#video.hidden = false;
     const stream = await capture;
     if (this.#capture !== capture) return;
     if (!stream) this.#capture = undefined;
@@ -59,10 +64,11 @@ export class Lobby {
     this.#capture?.then((stream) => stream?.getTracks()[0]?.stop());
     this.#capture = undefined;
     this.#show(null);
+    this.#video.hidden = true;
   }
 
   #show(stream: MediaStream | null): void {
     this.#video.srcObject = stream;
-    [this.#video.hidden, find("#look").hidden] = [!stream, !!stream];
+    find("#look").style.visibility = stream ? "hidden" : "";
   }
 }

@@ -18,7 +18,7 @@ import {
   showEncryption,
   withKey,
 } from "./encryption.js";
-import { choose, Lobby } from "./lobby.js";
+import { choose, Lobby, mayUseCamera } from "./lobby.js";
 import { showOverview } from "./overview.js";
 import { Panel } from "./panel.js";
 import { listPeople } from "./people.js";
@@ -47,8 +47,9 @@ addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 guardRows();
 
 const dev = new Dev(location.origin);
-const gateways = (await dev.config().catch(() => undefined))?.gateways;
-const lobby = new Lobby();
+const [config, cameraAllowed] = await Promise.all([dev.config().catch(() => undefined), mayUseCamera()]);
+const gateways = config?.gateways;
+const lobby = new Lobby(cameraAllowed);
 
 field("name").value = sessionStorage.getItem("name") ?? "";
 field("room").value = new URLSearchParams(location.search).get("room")?.toLowerCase() ?? "";

@@ -21,6 +21,10 @@ function priority({ candidates }: RemoteIce, port: number): number {
 // internal/media/ice has the same values.
 test("the ufrag's suffix is as the protocol says", async () => {
   expect(await controlledUfrag(route(1), offer, 4097)).toBe("workerBABl6e4SD42XOWPhVm+/0mi1Bd1u7");
+  const confirms = { ssrcs: [1, 2], transportSequence: 70_000 };
+  expect(await controlledUfrag(route(1), offer, 4097, { confirms })).toBe(
+    "workerBABl6e4SD42XOWPhVm+/0mi1Bd1xwFsahE1budQ",
+  );
 });
 
 test("each worker outranks all before it, and a former standby none", async () => {

@@ -20,14 +20,16 @@ const prioritySpan = 8;
 export interface Wishes {
   /** The standby is to pass the checks on to the owner. */
   readonly detour?: boolean;
-  /** The SSRCs that the browser is ready for, if it has no signalling to say that by. */
-  readonly confirms?: readonly number[];
+  /** The route whose SSRCs the browser is ready for, if it has no signalling to say that by. */
+  readonly confirms?: Pick<Route, "ssrcs" | "transportSequence">;
 }
 
-async function confirmation(ssrcs: readonly number[]): Promise<string> {
+async function confirmation({ ssrcs, transportSequence }: NonNullable<Wishes["confirms"]>): Promise<string> {
   const all = new DataView(new ArrayBuffer(4 * ssrcs.length));
   for (const [index, ssrc] of ssrcs.entries()) all.setUint32(4 * index, ssrc);
-  return btoa(String.fromCharCode(...new Uint8Array(await crypto.subtle.digest("SHA-256", all), 0, 3)));
+  const bytes = new Uint8Array(await crypto.subtle.digest("SHA-256", all), 0, 7);
+  new DataView(bytes.buffer).setUint32(3, transportSequence);
+  return btoa(String.fromCharCode(...bytes)).replace(/=+$/, "");
 }
 
 /** What a browser calls the worker, to be controlled by it. That tells any worker the browser's password. */
@@ -64,6 +66,11 @@ export function lite(route: Route): RemoteIce {
       ]
     : candidates(route.addresses, 2_000_000);
   return { lite: true, ufrag, password, candidates: ways };
+}
+
+/** Lists a relay, with a ufrag that confirms the route's SSRCs. */
+export async function confirmingLite(route: Route, offer: string): Promise<RemoteIce> {
+  return { ...lite(route), ufrag: await controlledUfrag(route, offer, 0, { confirms: route }) };
 }
 
 export type Way = "direct" | "detour" | undefined;
@@ -107,7 +114,7 @@ export class Checklist {
   }
 
   #ufrag(route: Route, offer: string, detour: boolean): Promise<string> {
-    const wishes = this.confirming && route.confirm ? { detour, confirms: route.ssrcs } : { detour };
+    const wishes = this.confirming && route.confirm ? { detour, confirms: route } : { detour };
     return controlledUfrag(route, offer, ++this.#generation, wishes);
   }
 

@@ -45,7 +45,7 @@ test("a browser that gets only the worker's reports asks for one probe when they
   onTestFinished(() => void vi.useRealTimers());
   const send = vi.fn();
   const session = { send, reportAtBeat: vi.fn() } as unknown as Session;
-  const media = new Media(session, {} as Blueprint, "all", {} as MediaListener);
+  const media = new Media(session, {} as Blueprint, "all", { served: () => true } as MediaListener);
   const pair = { type: "candidate-pair", bytesReceived: 0 };
   media.peer = {
     secured: true,
@@ -88,7 +88,7 @@ async function talker(loses: { up: boolean; down: boolean; talk?: boolean; gatew
     if (value.probe && !loses.gateway) setTimeout(() => tell(true), oneWayMs);
   };
   const session = { request, send, reportAtBeat: vi.fn() } as unknown as Session;
-  const listener = { stateChanged: () => {} } as MediaListener;
+  const listener = { stateChanged: () => {}, served: () => true } as MediaListener;
   const media = new Media(session, { transport: {} } as Blueprint, "all", listener);
   const pair = { type: "candidate-pair", bytesReceived: 0 };
   const sound = { type: "outbound-rtp", packetsSent: 0 };
@@ -168,7 +168,7 @@ test.each([
   "on a route to %s, a new network and a handoff together take %i restarts of its own",
   async (address, restarts) => {
     const session = { reportAtBeat: vi.fn() } as unknown as Session;
-    const media = new Media(session, {} as Blueprint, "all", {} as MediaListener);
+    const media = new Media(session, {} as Blueprint, "all", { served: () => true } as MediaListener);
     onTestFinished(() => media.close());
     const regather = vi.fn();
     media.peer = {

@@ -8,7 +8,7 @@ import { gatherKeyframeRequests } from "./keyframes.js";
 import { type Blueprint, draft, Peer } from "./peer.js";
 import { Reach, readPath, readRoundTrip, readTraffic } from "./reach.js";
 import type { Session } from "./session.js";
-import { idleIntervalMs, lostAfterMs } from "./timing.js";
+import { idleIntervalMs, lostAfterMs, silenceMs } from "./timing.js";
 import { readPacketsSent, Uplink } from "./uplink.js";
 
 export interface MediaListener {
@@ -67,6 +67,7 @@ export class Media {
   #attachedAt = 0;
   /** When frames last stopped coming. */
   #stoppedAt = Number.NEGATIVE_INFINITY;
+  #postedAt = Number.NEGATIVE_INFINITY;
   #heardAt = Number.NEGATIVE_INFINITY;
   #giveUpTimer: ReturnType<typeof setTimeout> | undefined;
   #pathCheck: ReturnType<typeof setTimeout> | undefined;
@@ -184,8 +185,9 @@ export class Media {
   posted(epoch: bigint, route: Route): void {
     const { peer } = this;
     if (!peer || route.transport !== peer.route.transport || epoch < this.#reach.epoch) return;
+    this.#postedAt = performance.now();
     if (epoch > this.#reach.epoch) this.attached(epoch, !route.succession.length, false);
-    if (route.confirm) peer.steering.confirmByChecks();
+    if (route.confirm) peer.steering.confirmByChecks(route);
     this.route({ ...route, iceServers: peer.route.iceServers });
   }
 
@@ -229,6 +231,9 @@ export class Media {
       if (performance.now() - this.#stoppedAt < suspectForMs) peer.steering.detour();
       else peer.steering.regather();
     }
+    const postsMissing =
+      performance.now() - Math.max(this.#postedAt, this.#stoppedAt - silenceMs) > idleIntervalMs;
+    if (postsMissing && !this.listener.served()) peer.listenBack();
     if (performance.now() - reach.checkedAt < reachIntervalMs) return;
     reach.checkedAt = performance.now();
     const stats = await peer.connection.getStats().catch(() => undefined);

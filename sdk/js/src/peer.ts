@@ -5,6 +5,7 @@ import type { KeyframeRequest, Valve } from "./gate/valve.js";
 import { SlotKind, type Transport } from "./gen/signalpb/room_pb.js";
 import type { Route } from "./gen/signalpb/signal_pb.js";
 import type { Encoding } from "./layers.js";
+import { LeftSsrcs } from "./posted.js";
 import {
   askForStereo,
   type RemoteIce,
@@ -59,9 +60,9 @@ export async function draft(slots: SlotCounts): Promise<Blueprint> {
     const { sdp = "" } = await connection.createOffer();
     const transport = readTransport(sdp, slots);
     transport.followsMoves = true;
-    // With no epoch gate here, a relay must drop old epochs, and nothing could check resumed media.
+    // With no epoch gate here, a relay must drop old epochs, and nothing could check resumed media or read a route.
     if (frameAccess() === "none")
-      Object.assign(transport, { relayed: true, trackTags: true, resumesMedia: false });
+      Object.assign(transport, { relayed: true, trackTags: true, resumesMedia: false, routesInMedia: false });
     return { certificate, transport };
   } finally {
     connection.close();
@@ -113,6 +114,7 @@ export class Peer {
   /** The handshake has finished, so the SRTP keys exist on this side. */
   secured = false;
   route: Route;
+  readonly #left = new LeftSsrcs();
   readonly #transport: Transport;
   #negotiations: Promise<void> = Promise.resolve();
   readonly #stereo = new Set<number>();
@@ -132,6 +134,7 @@ export class Peer {
   ) {
     this.#transport = transport;
     this.route = route;
+    this.#left.note(route);
     this.connection = new RTCPeerConnection({
       certificates: [certificate],
       bundlePolicy: "max-bundle",
@@ -169,10 +172,17 @@ export class Peer {
    */
   follow(route: Route, direct: boolean): Promise<void> {
     const before = this.route;
+    this.#left.note(route, before);
     // The browser would start a new handshake if the fingerprint changed.
     this.route = { ...route, fingerprint: before.fingerprint };
     const same = !this.steering.follow(before, direct) && route.ssrcs.join() === before.ssrcs.join();
     return this.#addSlots(Infinity) ?? (same ? this.#negotiations : this.#negotiate());
+  }
+
+  /** Has a talker slot wait for a successor's routes on an earlier SSRC, if need be. The next route ends that. */
+  listenBack(): void {
+    const route = this.#left.stepBack(this.route);
+    if (route) this.follow(route, false);
   }
 
   /**
@@ -225,6 +235,11 @@ export class Peer {
     const { transceiver: { sender } = {}, valve } = this.#senders.get(mid) ?? {};
     if (valve) valve.open = !muted;
     if (sender && sender.track !== track) await this.#unlessClosed(sender.replaceTrack(track));
+  }
+
+  /** Tells whether a sender is there, and has no track. */
+  isIdle(mid: number): boolean {
+    return this.#senders.get(mid)?.transceiver.sender.track === null;
   }
 
   /** Drops a sender's frames at once, until the next `send`. */

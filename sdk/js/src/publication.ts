@@ -321,9 +321,12 @@ export class Outlet implements Publication {
       if (!this.#link) return;
       const { peer, mid } = this.#link;
       const track = this.id && !this.stopped ? ((this.#upright ?? this.#silence)?.track ?? this.track) : null;
-      await peer.send(mid, track, this.muted || this.stopped);
       // Chromium sets each layer's state from an answer, which repeats the state at its offer.
-      if (track) peer.adjust(mid, (sender) => this.#switchLayers(sender)).catch(this.#report);
+      const adjust = () => peer.adjust(mid, (sender) => this.#switchLayers(sender)).catch(this.#report);
+      // Otherwise the first frames could be of VP8, which costs a keyframe, and a recording a file.
+      if (track && this.codec.sent !== this.codec.base && peer.isIdle(mid)) await adjust();
+      await peer.send(mid, track, this.muted || this.stopped);
+      if (track) adjust();
     };
     const tuned = this.#tuning.then(step);
     this.#tuning = tuned.catch(this.#report);

@@ -130,6 +130,22 @@ test("a gateway that does not answer a probe is left", () => {
   expect(Wire.newest.url).toBe("b");
 });
 
+test("a pause that is over does not slow the leaving of its gateway", () => {
+  const { session } = seat();
+  const first = Wire.newest;
+  Wire.dialsMs = Array(100).fill(1e9);
+  for (const tripMs of [4000, 0]) {
+    session.probe();
+    vi.advanceTimersByTime(tripMs);
+    first.say({ case: "pong", value: {} });
+  }
+  const last = Wire.newest;
+  expect(first.closed).toBe(false);
+  session.probe();
+  vi.advanceTimersByTime(450);
+  expect(Wire.newest).not.toBe(last);
+});
+
 test("an idle client probes after the idle interval, and so leaves a silent gateway", () => {
   const { session } = seat();
   const idleFor = (ms: number) => {

@@ -6,6 +6,7 @@ import { Error_Code, type Event, type Transport, type Error as WireError } from 
 import type { Attached, Feed, Route, ServerMessage } from "./gen/signalpb/signal_pb.js";
 import * as wire from "./gen/signalpb/signal_pb.js";
 import { Move } from "./move.js";
+import { laterSequence } from "./posted.js";
 import { type Change, type Pending, Requests } from "./requests.js";
 import type { Outgoing } from "./socket.js";
 import { beatIntervalMs, idleIntervalMs, silenceMs } from "./timing.js";
@@ -345,7 +346,9 @@ export class Session {
 
   /** Keeps a route for the next resume, and tells whether it is news. A probe's first may be older than what the last connection brought meanwhile. */
   noteRoute(route: Route): boolean {
-    if (route.transport < (this.#newestRoute?.transport ?? 0n)) return false;
+    const last = this.#newestRoute;
+    if (last && route.transport < last.transport) return false;
+    if (route.transport === last?.transport) route.transportSequence = laterSequence(last, route);
     this.#newestRoute = route;
     return true;
   }

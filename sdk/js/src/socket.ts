@@ -209,6 +209,8 @@ export class Socket {
       this.#slow = this.#lastTrip > silenceMs;
       // A slow answer lengthens the next wait, so a busy gateway is not sent more dials.
       this.#roundTrip += (Math.min(this.#lastTrip, beatIntervalMs) - this.#roundTrip) / 4;
+      // A prompt one shows that to be over.
+      this.#roundTrip = Math.min(this.#roundTrip, 2 * this.#lastTrip);
     } else if (this.#pongDue !== undefined) {
       // The pong may be queued behind a backlog.
       this.#awaitPong();

@@ -3,6 +3,7 @@ import { isRelayed } from "./fallback.js";
 import type { Route } from "./gen/signalpb/signal_pb.js";
 import {
   Checklist,
+  confirmingLite,
   giveUpControl,
   isLibwebrtc,
   lite,
@@ -16,6 +17,8 @@ import { silenceMs, stallMs } from "./timing.js";
 const arrivalPollMs = 10;
 // An ICE restart that leads to no nomination is repeated, after twice as long each time.
 const restartTimeoutMs = { first: 1000, last: 4000 };
+// A route that still asks for its confirmation after this long gets another.
+const confirmTimeoutMs = 900;
 // On a detour the direct way is tried again, after twice as long each time.
 const returnTimeoutMs = { first: 4000, last: 60_000 };
 // Firefox keeps the sockets of earlier TURN allocations until their connection closes, and can make none beyond about 120.
@@ -51,6 +54,8 @@ export class Steering {
   #listsDetour = false;
   /** How long the last detour was kept before the direct way was tried, or 0 if media takes none. */
   #detourMs = 0;
+  /** Set when a route's SSRCs were last confirmed by a restart. */
+  #confirmed: { ssrcs: string; at: number } | undefined;
   #libwebrtc = false;
   #connected = false;
   /** How long the owner's nomination is waited for, or 0 if it is known to have come. */
@@ -140,9 +145,13 @@ export class Steering {
   }
 
   /** Has the next route's SSRCs confirmed by an ICE restart, which is all that a page can say to a worker. */
-  confirmByChecks(): void {
-    if (!this.#checklist) return;
-    this.#checklist.confirming = this.#restart = this.#regather = true;
+  confirmByChecks(next: Route): void {
+    const [last, ssrcs, at] = [this.#confirmed, next.ssrcs.join(), performance.now()];
+    const underWay = last?.ssrcs === ssrcs && at - last.at < confirmTimeoutMs;
+    if (underWay || !crypto.subtle) return;
+    this.#confirmed = { ssrcs, at };
+    if (this.#checklist) this.#checklist.confirming = true;
+    this.#restart = this.#regather = true;
     this.#listsDetour = this.detoured;
   }
 
@@ -195,8 +204,15 @@ export class Steering {
     await this.#describe(
       restart && !oneSided,
       async (route, offer) =>
-        (!restart && this.#ice) || checklist?.[detour ? "detour" : "restart"](route, offer) || lite(route),
+        (!restart && this.#ice) ||
+        checklist?.[detour ? "detour" : "restart"](route, offer) ||
+        this.#lite(route, offer),
     );
+  }
+
+  async #lite(route: Route, offer: string): Promise<RemoteIce> {
+    const confirms = route.confirm && isRelayed(route) && this.#confirmed?.ssrcs === route.ssrcs.join();
+    return confirms ? confirmingLite(route, offer) : lite(route);
   }
 
   /** Tells how media goes to the owner, if it does. Toward ICE-lite only Firefox can tell, whose statistics list just the newest pairs. */

@@ -3,7 +3,9 @@ import { create, toBinary } from "@bufbuild/protobuf";
 import { afterEach, expect, onTestFinished, test } from "vitest";
 import { Error_Code } from "../src/gen/signalpb/room_pb.js";
 import { ServerMessageSchema } from "../src/gen/signalpb/signal_pb.js";
+import { idleIntervalMs, silenceMs } from "../src/timing.js";
 import type { Engine } from "./browsers.js";
+import { expectWithin } from "./limits.js";
 import { Link } from "./link.js";
 import { Participant } from "./participant.js";
 import { useRig } from "./rig.js";
@@ -191,11 +193,24 @@ test("no request crosses a rejoin", async () => {
   expect([outcomes, await bob.events(/^message stale/)]).toEqual([["gone", "not_found"], []]);
 });
 
+/** Runs in a page, which then notes how long each WebSocket takes to open. */
+function timeDials(): void {
+  globalThis.WebSocket = class extends WebSocket {
+    constructor(url: string | URL) {
+      const began = performance.now();
+      super(url);
+      this.addEventListener("open", () => probe.events.push(`dialled ${performance.now() - began}`));
+    }
+  };
+}
+
 test.each(["chromium", "firefox"] as const)(
   "%s gets past a balancer that picks a frozen gateway twice",
   async (engine) => {
     const { link, url } = await openLink();
-    const ada = await join("ada", url, engine);
+    const ada = await Participant.join(rig, engine, `room ${rooms}`, "ada", { url, prepare: timeDials });
+    present.push(ada);
+    const dialMs = Number((await ada.events(/^dialled/)).at(-1)?.split(" ")[1]);
     link.stallGateways();
     link.deadEnds = 2;
     const tookMs = await ada.page.evaluate(async () => {
@@ -204,7 +219,11 @@ test.each(["chromium", "firefox"] as const)(
       return performance.now() - began;
     });
     expect(link.deadEnds).toBe(0);
-    expect(tookMs).toBeLessThan(3000);
+    // These are the waits of docs/protocol.md. That for a dial is doubled the second time, and has up to a quarter of jitter.
+    const untilFirstDialMs = silenceMs + idleIntervalMs + dialMs;
+    const deadEndsMs = (1 + 2) * 1.25 * (silenceMs + 2 * dialMs);
+    const resumeMs = 200;
+    expectWithin(untilFirstDialMs + deadEndsMs + resumeMs, tookMs);
   },
 );
 

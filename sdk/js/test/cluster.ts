@@ -1,13 +1,13 @@
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
+import { copyFileSync, mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { expect } from "vitest";
 import { Dev } from "../page/dev.js";
 
-const repository = join(import.meta.dirname, "../../..");
+export const repository = join(import.meta.dirname, "../../..");
 
 export function build(folder: string, ...packages: string[]): void {
   execFileSync("go", ["build", "-o", folder, ...packages], { cwd: repository, stdio: "inherit" });
@@ -25,7 +25,7 @@ export interface GuestReport {
   undecryptable: number;
 }
 
-/** Cluster is `lantern dev`, built from this checkout. */
+/** Cluster is `lantern dev`. */
 export class Cluster {
   dev!: Dev;
   origin = "";
@@ -35,8 +35,12 @@ export class Cluster {
   #logs = "";
   #credentials = "";
 
+  /** Unless it is given another program, it builds this checkout's. */
+  constructor(private readonly program?: string) {}
+
   async start(env: Record<string, string> = {}): Promise<void> {
-    build(this.#folder, "./cmd/lantern", "./internal/web/testguest");
+    if (this.program) copyFileSync(this.program, join(this.#folder, "lantern"));
+    else build(this.#folder, "./cmd/lantern", "./internal/web/testguest");
     const { stdout } = this.#spawn("lantern", ["dev"], env);
     for await (const line of createInterface(stdout)) {
       this.origin ||= /Meeting page +(http:\/\/[^/]+)/.exec(line)?.[1] ?? "";
@@ -63,11 +67,19 @@ export class Cluster {
     }).trim();
   }
 
-  /** Runs `lantern rooms`. */
+  /** The origin of a gateway's HTTP. */
+  get api(): string {
+    return new URL(this.gateways[0] ?? "").origin.replace(/^ws/, "http");
+  }
+
+  /** Runs a command that calls the admin API. */
+  admin(...args: string[]): string {
+    const flags = ["--credentials", this.#credentials, "--gateway", this.api];
+    return execFileSync(join(this.#folder, "lantern"), [...args, ...flags], { encoding: "utf8" });
+  }
+
   rooms(...args: string[]): string {
-    const gateway = new URL(this.gateways[0] ?? "").origin.replace(/^ws/, "http");
-    const flags = ["--credentials", this.#credentials, "--gateway", gateway];
-    return execFileSync(join(this.#folder, "lantern"), ["rooms", ...args, ...flags], { encoding: "utf8" });
+    return this.admin("rooms", ...args);
   }
 
   /** Adds a participant that uses the Go client, and returns the function that asks what it has seen. */

@@ -2,6 +2,7 @@
 import { existsSync } from "node:fs";
 import { expect, onTestFinished, test } from "vitest";
 import { type Engine, oldFirefox } from "./browsers.js";
+import { handOff, hideNewCodecs } from "./codecs.js";
 import { resizeTile } from "./film.js";
 import { type JoinOptions, Participant, smallCamera } from "./participant.js";
 import { useRig } from "./rig.js";
@@ -14,15 +15,6 @@ async function join(engine: Engine, room: string, name: string, options?: JoinOp
   return participant;
 }
 
-/** Runs in a page, which then has only the codecs that every browser has. */
-function hideNewCodecs(): void {
-  const capabilities = RTCRtpReceiver.getCapabilities;
-  RTCRtpReceiver.getCapabilities = (kind) => {
-    const all = capabilities(kind);
-    return all && { ...all, codecs: all.codecs.filter(({ mimeType }) => !/VP9|AV1/.test(mimeType)) };
-  };
-}
-
 async function seesIn(viewer: Participant, codec: string, stream = "ada camera", timeout?: number) {
   await expect.poll(() => viewer.codecs(), { timeout, message: `${viewer.name}'s codec` }).toEqual([codec]);
   await viewer.sees(stream);
@@ -32,13 +24,6 @@ async function seesIn(viewer: Participant, codec: string, stream = "ada camera",
 async function expectWholePictures(viewer: Participant, stream = "ada camera") {
   const stamps = ((await viewer.shown(0))[stream] ?? []).map(({ captured }) => captured);
   expect(stamps, `${viewer.name}'s pictures`).not.toContain(undefined);
-}
-
-async function handOff(viewer: Participant, fault: "kill" | "drain") {
-  await rig.cluster.whole();
-  const worker = await viewer.worker();
-  await rig.cluster.dev.fault(fault, worker, 1);
-  await expect.poll(() => viewer.worker()).not.toBe(worker);
 }
 
 test.each([
@@ -56,7 +41,7 @@ test.each([
 
     const old = await join("chromium", room, "old", { prepare: hideNewCodecs });
     await Promise.all([seesIn(old, "VP8"), seesIn(bob, "VP8")]);
-    await handOff(bob, "kill");
+    await handOff(rig, bob, "kill");
     await Promise.all([seesIn(old, "VP8"), seesIn(bob, "VP8")]);
     await old.leave();
     await seesIn(bob, "VP9", "ada camera", 40_000);
@@ -72,7 +57,7 @@ test.each(["chromium", "firefox"] as const)("AV1 plays in %s through a drain and
   await ada.publish({ ...smallCamera, codec: "av1" });
   await seesIn(bob, "AV1");
   for (const fault of ["drain", "kill"] as const) {
-    await handOff(bob, fault);
+    await handOff(rig, bob, fault);
     await seesIn(bob, "AV1");
   }
   await resizeTile(bob, 160);
@@ -113,6 +98,23 @@ test.each(["chromium", "firefox"] as const)(
       return { thumbnail: small > 0 && small <= 17, large: large >= 22 };
     };
     await expect.poll(rates).toEqual({ thumbnail: true, large: true });
+  },
+);
+
+test.each(["chromium", "firefox"] as const)(
+  "%s sends no frame before it has changed to VP9",
+  async (from) => {
+    const ada = await join(from, `first frame of ${from}`, "ada");
+    await ada.page.evaluate(() => {
+      const { replaceTrack } = RTCRtpSender.prototype;
+      RTCRtpSender.prototype.replaceTrack = function (track) {
+        const { codec } = this.getParameters().encodings[0] as { codec?: RTCRtpCodec };
+        if (track?.kind === "video") probe.events.push(`begins in ${codec?.mimeType}`);
+        return replaceTrack.call(this, track);
+      };
+    });
+    await ada.publish();
+    await expect.poll(() => ada.events(/^begins/), { timeout: 5000 }).toEqual(["begins in video/VP9"]);
   },
 );
 

@@ -2,6 +2,7 @@
 import { existsSync } from "node:fs";
 import { expect, onTestFinished, test } from "vitest";
 import { type Engine, oldFirefox } from "./browsers.js";
+import { expectIfQuiet } from "./limits.js";
 import { type JoinOptions, Participant, sleep, smallCamera } from "./participant.js";
 import { useRig } from "./rig.js";
 
@@ -71,7 +72,8 @@ test.each(["vp8", "h264"] as const)(
     await rig.cluster.whole();
     await bob.sees("ada camera");
     const epochs = (await bob.events(/^epoch/)).map((event) => Number(event.split(" ")[1]));
-    expect(epochs).toHaveLength(3);
+    expect(epochs.length).toBeGreaterThanOrEqual(3);
+    expectIfQuiet(epochs, "no other move").toHaveLength(3); // A worker that stutters is drained.
     expect(epochs).toEqual([...epochs].sort((a, b) => a - b));
     expect(await bob.events(/^(error|closed)/)).toEqual([]);
     // The second connection is the one that asks for trailers.

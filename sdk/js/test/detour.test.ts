@@ -1,6 +1,7 @@
 // A browser that cannot reach its worker, in a cluster with no relay to turn to.
 import { describe, expect, onTestFinished, test } from "vitest";
 import type { Engine } from "./browsers.js";
+import { expectWithin } from "./limits.js";
 import { isStun, Link } from "./link.js";
 import { Participant, sleep } from "./participant.js";
 import { useRig } from "./rig.js";
@@ -52,7 +53,7 @@ describe.each(["chromium", "firefox"] as const)("%s", (engine) => {
     const [worker, cut] = [await ada.worker(), Date.now()];
     link.blockedPort = owner;
     await sleep(1000);
-    expect(await silence(cut)).toBeLessThan(2000);
+    expectWithin(2000, await silence(cut));
 
     // It tries the direct way in vain, and then with success.
     const detoured = Date.now();
@@ -61,7 +62,7 @@ describe.each(["chromium", "firefox"] as const)("%s", (engine) => {
     link.blockedPort = 0;
     await expect.poll(() => way.port).toBe(owner);
     await ada.standsBy();
-    expect(await silence(detoured)).toBeLessThan(500);
+    expectWithin(500, await silence(detoured));
     expect([await ada.worker(), await ada.connections()]).toEqual([worker, [1, 1]]);
   });
 
@@ -72,11 +73,11 @@ describe.each(["chromium", "firefox"] as const)("%s", (engine) => {
     link.blockedPort = owner;
     link.stallGateways();
     await sleep(1000);
-    expect(await silence(cut)).toBeLessThan(2000);
+    expectWithin(2000, await silence(cut));
 
     const killed = await rig.cluster.dev.fault("kill", worker, 1);
     await expect.poll(() => ada.worker()).not.toBe(worker);
-    expect(await silence(killed)).toBeLessThan(1000);
+    expectWithin(1000, await silence(killed));
     expect(await ada.connections()).toEqual([1, 1]);
   });
 

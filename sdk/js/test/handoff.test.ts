@@ -2,6 +2,7 @@
 import { afterEach, beforeAll, beforeEach, expect, test } from "vitest";
 import { type Fault, unrelatedMs } from "../page/dev.js";
 import type { GuestReport } from "./cluster.js";
+import { expectWithin } from "./limits.js";
 import { Participant, sleep, total } from "./participant.js";
 import { useRig } from "./rig.js";
 
@@ -41,7 +42,7 @@ async function recovered(since: number): Promise<void> {
     for (const [name, frames] of [...seen, ["audio", heard] as const]) {
       const times = [since, ...frames.map(({ at }) => at).sort()];
       const waits = times.slice(1).map((at, index) => at - (times[index] ?? at));
-      expect(Math.max(...waits), `${browser.name}'s longest wait for ${name}`).toBeLessThan(2000);
+      expectWithin(2000, Math.max(...waits), `${browser.name}'s longest wait for ${name}`);
     }
   }
 }

@@ -1,6 +1,7 @@
 // Failures of the user's own network, which come far more often than a server's.
 import { describe, expect, onTestFinished, test } from "vitest";
 import type { Engine } from "./browsers.js";
+import { expectWithin } from "./limits.js";
 import { Link } from "./link.js";
 import { Participant, sleep } from "./participant.js";
 import { useRig } from "./rig.js";
@@ -38,7 +39,7 @@ describe.each(["chromium", "firefox"] as const)("%s", (engine) => {
     await sleep(500);
     await Promise.all([ada.sees("bob camera"), bob.sees("ada camera"), ada.hears(1), bob.hears(1)]);
     const silences = [await silenceAfter(ada, moment), await silenceAfter(bob, moment)];
-    expect(Math.max(...silences)).toBeLessThan(2000);
+    expectWithin(2000, Math.max(...silences));
     expect(await ada.page.evaluate(() => probe.room.state)).toBe("connected");
     expect(await ada.connections()).toEqual([1, 1]);
   });

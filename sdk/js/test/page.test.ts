@@ -59,6 +59,28 @@ test("from a gateway it takes a token, has no panel, and pages its tiles on a ph
   await page.waitForSelector("#lobby:not([hidden])");
 });
 
+test("Join stays where it is when the camera's preview comes", async () => {
+  const page = await rig.browsers.open("chromium", "about:blank");
+  onTestFinished(() => page.browserContext().close());
+  await page.browserContext().overridePermissions(rig.cluster.origin, ["camera"]);
+  await page.evaluateOnNewDocument(() => {
+    navigator.mediaDevices.getUserMedia = () =>
+      new Promise((answer) => Object.assign(globalThis, { answer }));
+  });
+  await page.goto(rig.cluster.origin);
+  await page.waitForSelector("#lobby:not([hidden])");
+  const place = () => page.$eval("#enter", (button) => button.getBoundingClientRect().top);
+  const before = await place();
+  await page.waitForFunction("globalThis.answer");
+  await page.evaluate(() => {
+    const canvas = Object.assign(document.createElement("canvas"), { width: 640, height: 480 });
+    setInterval(() => canvas.getContext("2d")?.fillRect(0, 0, 1, 1), 50);
+    Reflect.get(globalThis, "answer")(canvas.captureStream());
+  });
+  await expect.poll(() => playing(page)).toBe(1);
+  expect(await place()).toBe(before);
+});
+
 async function openWithDevices(url: string): Promise<Page> {
   const page = await rig.browsers.open("chromium", "about:blank");
   await page.evaluateOnNewDocument(fakeDevices);

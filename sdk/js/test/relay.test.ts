@@ -10,6 +10,7 @@ import { beforeAll, describe, expect, onTestFinished, test, vi } from "vitest";
 import { unrelatedMs } from "../page/dev.js";
 import type { Engine } from "./browsers.js";
 import { withoutFrameAccess } from "./imitations.js";
+import { expectWithin } from "./limits.js";
 import { Link } from "./link.js";
 import { Participant, sleep } from "./participant.js";
 import { useRig } from "./rig.js";
@@ -85,7 +86,7 @@ async function outlastsEachRelay(listener: Participant): Promise<void> {
     await listener.hears(1);
     const [sound] = await listener.gaps(moment);
     console.log(`sound was back in ${sound} ms after the crash of ${relay}`);
-    expect(sound).toBeLessThan(2000);
+    expectWithin(2000, sound);
     await rig.cluster.whole();
   }
 }
@@ -115,7 +116,7 @@ describe.each(["chromium", "firefox"] as const)("%s", (engine) => {
     await flowing();
     const [down, up] = [await ada.gaps(moment), await bob.gaps(moment)];
     console.log(`${engine}: sound and picture were back in ${down} ms downward, and ${up} ms upward`);
-    expect(Math.max(down[0] ?? 0, up[0] ?? 0)).toBeLessThan(2000);
+    expectWithin(2000, Math.max(down[0] ?? 0, up[0] ?? 0));
 
     for (const relay of ["r1", "r2"]) {
       await rig.cluster.dev.fault("kill", relay, 1);
@@ -139,7 +140,7 @@ test.each(["chromium", "firefox"] as const)(
     await flowing();
     const [sound] = await bob.gaps(moment);
     console.log(`${engine}: her sound was back in ${sound} ms`);
-    expect(sound).toBeLessThan(2000);
+    expectWithin(2000, sound);
   },
 );
 
@@ -155,7 +156,7 @@ test("a lone talker who loses her UDP is heard again within two seconds", async 
   await bob.hears(1);
   const [sound] = await bob.gaps(moment);
   console.log(`her sound was back in ${sound} ms`);
-  expect(sound).toBeLessThan(2000);
+  expectWithin(2000, sound);
 });
 
 test.each(["chromium", "firefox"] as const)(

@@ -1,25 +1,19 @@
 // The last release's SDK, from this repository's history, on today's servers.
-import { execSync, spawnSync } from "node:child_process";
-import { mkdtempSync, rmSync } from "node:fs";
-import { join } from "node:path";
+import { spawnSync } from "node:child_process";
 import { afterAll, beforeAll, describe, expect, onTestFinished, test, vi } from "vitest";
 import { Browsers } from "./browsers.js";
 import { Link } from "./link.js";
 import { Participant, sleep, smallCamera } from "./participant.js";
+import { release, withReleasedSdk } from "./release.js";
 import { useRig } from "./rig.js";
 
-const release = "b198e301";
-const sdk = join(import.meta.dirname, "..");
 const shallow = spawnSync("git", ["cat-file", "-e", `${release}^{commit}`]).status !== 0;
 
 describe.skipIf(shallow)("the last release's SDK", () => {
   const rig = useRig();
   let old: typeof rig;
   beforeAll(() => {
-    const root = mkdtempSync(join(sdk, "node_modules/.released-"));
-    execSync(`git archive ${release} src test/probe.ts page | tar -x -C "${root}"`, { cwd: sdk });
-    old = { ...rig, browsers: new Browsers(root) };
-    rmSync(root, { recursive: true });
+    old = { ...rig, browsers: withReleasedSdk((folder) => new Browsers(folder)) };
   });
   afterAll(() => old.browsers.stop());
 

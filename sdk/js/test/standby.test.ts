@@ -1,6 +1,7 @@
 // One call between Chromium and Firefox, each behind a NAT, which standbys take over.
 import { afterAll, afterEach, beforeAll, beforeEach, expect, onTestFinished, test } from "vitest";
 import { type Fault, unrelatedMs } from "../page/dev.js";
+import { expectWithin } from "./limits.js";
 import { isStun, Link } from "./link.js";
 import { Participant, sleep, total } from "./participant.js";
 import { useRig } from "./rig.js";
@@ -113,7 +114,8 @@ test("a nomination that never comes is followed by an ICE restart", async () => 
   await flowing();
   for (const browser of call) {
     const frames = Object.entries(await browser.shown(struck)).find(([name]) => name.endsWith("camera"))?.[1];
-    expect(frames?.find(({ captured = 0 }) => captured > struck + 100)?.at).toBeLessThan(struck + 2000);
+    const fresh = frames?.find(({ captured = 0 }) => captured > struck + 100);
+    expectWithin(2000, fresh && fresh.at - struck);
   }
 });
 

@@ -1,4 +1,5 @@
 // The arguments are the URL and a token.
+import { createHash } from "node:crypto";
 import { createInterface } from "node:readline";
 import * as lk from "@livekit/rtc-node";
 
@@ -19,6 +20,9 @@ async function play(track: lk.RemoteTrack, who: string) {
   }
 }
 
+/** Returns bytes that no two places of a file share. */
+const pattern = (size: number) => createHash("shake128", { outputLength: size }).digest();
+
 const room = new lk.Room();
 room
   .on("trackSubscribed", (track, _, from) => play(track, from.identity))
@@ -38,6 +42,10 @@ room
 room.registerTextStreamHandler("chat", async (text, from) =>
   say("chat", from.identity, (await text.readAll()).length),
 );
+room.registerByteStreamHandler("file", async (file, from) => {
+  const whole = Buffer.concat(await file.readAll());
+  say("file", from.identity, whole.length, whole.equals(pattern(whole.length)) ? "whole" : "damaged");
+});
 await room.connect(url, token, { autoSubscribe: true, dynacast: true });
 const me = room.localParticipant as lk.LocalParticipant;
 me.registerRpcMethod("greet", async ({ callerIdentity }) => `hello ${callerIdentity}`);
@@ -50,12 +58,13 @@ setInterval(() => {
   pictures.captureFrame(new lk.VideoFrame(planes, width, height, lk.VideoBufferType.I420));
 }, 33);
 // At a higher bitrate, publishing sometimes stops the SDK's received video for good, whatever the server.
-const publishCamera = (simulcast = false) =>
+const publishCamera = (simulcast = false, videoCodec = lk.VideoCodec.VP8) =>
   me.publishTrack(
     lk.LocalVideoTrack.createVideoTrack("camera", pictures),
     new lk.TrackPublishOptions({
       source: lk.TrackSource.SOURCE_CAMERA,
       simulcast,
+      videoCodec,
       videoEncoding: { maxBitrate: 200_000n, maxFramerate: 30 },
     }),
   );
@@ -77,12 +86,20 @@ const commands: Record<string, (word: string) => unknown> = {
   send: (text) => me.publishData(bytes(text), { reliable: true, topic: "note" }),
   toss: (text) => me.publishData(bytes(text), { reliable: false, topic: "cursor" }),
   chat: (size) => me.sendText("x".repeat(Number(size)), { topic: "chat" }),
+  file: async (size) => {
+    const content = pattern(Number(size));
+    say("sending");
+    const writer = await me.streamBytes({ topic: "file", totalSize: content.length });
+    await writer.write(content);
+    await writer.close();
+  },
   greet: async (who) =>
     say("answer", await me.performRpc({ destinationIdentity: who, method: "greet", payload: "" })),
   attribute: (mood) => me.setAttributes({ mood }),
   metadata: (text) => me.updateMetadata(text),
   camera: async (state) => {
-    if (state !== "off") camera = await publishCamera(state === "simulcast");
+    if (state === "vp9") camera = await publishCamera(true, lk.VideoCodec.VP9);
+    else if (state !== "off") camera = await publishCamera(state === "simulcast");
     else await me.unpublishTrack(camera.sid ?? "");
   },
   watch: (state) => {

@@ -1,4 +1,11 @@
-import { type RemoteTrack, type RemoteTrackPublication, Room, Track, type VideoCodec } from "livekit-client";
+import {
+  type RemoteTrack,
+  type RemoteTrackPublication,
+  Room,
+  type ScalabilityMode,
+  Track,
+  type VideoCodec,
+} from "livekit-client";
 
 const query = new URLSearchParams(location.search);
 for (const level of ["warn", "error"] as const) {
@@ -86,9 +93,29 @@ const commands: Record<string, (word: string) => unknown> = {
       ? me.unpublishTrack(track)
       : me.setCameraEnabled(true, {}, state === "on" ? {} : { videoCodec: state as VideoCodec });
   },
+  // Chromium makes three spatial layers only of a picture this large.
+  scalable: (scalabilityMode) =>
+    me.setCameraEnabled(
+      true,
+      { resolution: { width: 960, height: 540, frameRate: 15 } },
+      {
+        videoCodec: "vp9",
+        scalabilityMode: scalabilityMode as ScalabilityMode,
+        videoEncoding: { maxBitrate: 1_200_000, maxFramerate: 15 },
+      },
+    ),
   watch: (state) => eachVideo((video) => video.setSubscribed(state === "on")),
   show: (state) => eachVideo((video) => video.setEnabled(state === "on")),
   width: (width) => eachVideo((video) => video.setVideoDimensions({ width: Number(width), height: 1 })),
+  // The next offer goes nowhere, as if its gateway had just died.
+  mislay: () => {
+    const { send } = WebSocket.prototype;
+    WebSocket.prototype.send = function (data) {
+      if (!new TextDecoder().decode(data as BufferSource).includes("v=0")) return send.call(this, data);
+      WebSocket.prototype.send = send;
+      say("mislaid");
+    };
+  },
   resume: () => room.simulateScenario("signal-reconnect"),
   restrict: (participantIdentity) =>
     me.setTrackSubscriptionPermissions(false, [{ participantIdentity, allowAll: true }]),

@@ -1,6 +1,6 @@
 """Publishes a test picture and a tone by WHIP, with GStreamer's webrtcbin as it comes.
 
-Usage: publish.py URL TOKEN [FILM], where FILM is H.264 in Matroska, to send in place of the test picture.
+Usage: publish.py URL TOKEN [VIDEO], where VIDEO is vp8 or vp9 for the test picture, or else a film of H.264 in Matroska.
 Debian has no whipsink, which wraps the same element.
 """
 
@@ -13,13 +13,13 @@ for module in ("Gst", "GstSdp", "GstWebRTC"):
     gi.require_version(module, "1.0")
 from gi.repository import GLib, Gst, GstSdp, GstWebRTC
 
-url, token, *film = sys.argv[1:]
+url, token, choice = (*sys.argv[1:], "vp8")[:3]
 Gst.init(None)
 # The payloaders keep their default size of 1,400 bytes.
-video = """videotestsrc is-live=true ! video/x-raw,width=320,height=180,framerate=30/1
-    ! vp8enc deadline=1 cpu-used=8 target-bitrate=500000 ! rtpvp8pay ! application/x-rtp,encoding-name=VP8"""
-if film:
-    video = f"""filesrc location={film[0]} ! matroskademux ! h264parse
+video = f"""videotestsrc is-live=true ! video/x-raw,width=320,height=180,framerate=30/1
+    ! {choice}enc deadline=1 cpu-used=8 target-bitrate=500000 ! rtp{choice}pay ! application/x-rtp,encoding-name={choice.upper()}"""
+if choice not in ("vp8", "vp9"):
+    video = f"""filesrc location={choice} ! matroskademux ! h264parse
     ! rtph264pay config-interval=-1 ! application/x-rtp,encoding-name=H264"""
 pipeline = Gst.parse_launch(f"""
     webrtcbin name=peer bundle-policy=max-bundle

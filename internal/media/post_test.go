@@ -1,0 +1,38 @@
+package media_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+func TestTimestampsMoveForwardFromAMessageOnAnUnusedSlot(t *testing.T) {
+	for name, handOff := range map[string]func(*studio){
+		"one owner": func(*studio) {},
+		"a drain":   (*studio).drain,
+		"a crash":   func(s *studio) { s.crash(100 * ms) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			// The audio clock wraps once in 25 hours, and any fixed timestamp is ahead of it for half of those.
+			for later := time.Duration(0); later < 25*time.Hour; later += 6 * time.Hour {
+				s := newStudio(t)
+				s.now += later
+				talker, listener := s.join(0).publish(signalpb.Codec_CODEC_OPUS), s.join(0)
+				post := func() { listener.member.Post([]byte("route"), s.now) }
+				post()
+				handOff(s)
+				post()
+				for range 10 {
+					s.wait(20 * ms)
+					talker.send(talker.sound(s.ticks(48), 30))
+				}
+				post()
+				if got := len(listener.from(talker)); got != 10 {
+					t.Errorf("%d frames of 10 came", got)
+				}
+				listener.checkOrder()
+			}
+		})
+	}
+}

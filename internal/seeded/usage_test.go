@@ -1,0 +1,125 @@
+package seeded
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// vary has all media change at random times between two rates, of which one is over ten times the other.
+func (w *World) vary(length time.Duration) {
+	for end := w.Now + length; w.Now < end && w.Err() == nil; w.Run(w.upTo(700 * ms)) {
+		w.screens = !w.screens
+	}
+}
+
+// billShortStays plays stays of about 20 s, and compares the summaries at their ends with the bytes that passed. It returns those that were estimated.
+func billShortStays(t *testing.T, tolerance float64, fault func(*World, *Room)) (estimated uint64) {
+	t.Helper()
+	worst := 0.0
+	for seed := range *seeds/25 + 3 {
+		w := New(seed, room.Open(room.Version).GetOpened())
+		w.chatty, w.loss = false, 0
+		r := w.Rooms[0]
+		w.Run(second)
+		w.vary(12 * second)
+		fault(w, r)
+		w.vary(4 * second)
+		c := r.Clients[0]
+		for _, each := range r.Clients {
+			each.transport.silent = true
+			each.trouble(time.Hour)
+		}
+		w.Run(100 * ms)
+		r.mayLeave = c.id
+		c.submit(&signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{}}})
+		var bills []*signalpb.Summary
+		w.Run(300 * ms)
+		for _, entry := range r.loggedEntries() {
+			bills = append(bills, entry.Summaries...)
+		}
+		w.Require(len(bills) == 1, "usage", "she has %d bills", len(bills))
+		w.Verdict(t)
+		billed, passed := bills[0].Usage, c.transport.passed
+		miss := max(math.Abs(float64(billed.UplinkBytes)/float64(passed.Uplink)-1), math.Abs(float64(billed.DownlinkBytes)/float64(passed.Downlink)-1))
+		w.Require(miss <= tolerance, "usage", "%+v bytes have passed, and she is billed {%v}", passed, billed)
+		high := billed.UplinkBytes > passed.Uplink || billed.DownlinkBytes > passed.Downlink
+		w.Require(!high || billed.EstimatedBytes > 0, "usage", "only %+v bytes have passed, and she is billed {%v}", passed, billed)
+		w.Verdict(t)
+		worst, estimated = max(worst, miss), estimated+billed.EstimatedBytes
+	}
+	t.Logf("the worst stay is %.2f%% out", 100*worst)
+	return estimated
+}
+
+func billWithinOnePercent(t *testing.T, fault func(*World, *Room)) {
+	t.Helper()
+	t.Parallel()
+	expect(t, "the bytes that are estimated", billShortStays(t, 0.01, fault), 0)
+}
+
+func TestAShortStayIsBilledWithinOnePercentThroughCrashes(t *testing.T) {
+	billWithinOnePercent(t, func(w *World, r *Room) {
+		r.Owner().Kill()
+		w.vary(4 * second)
+		r.Owner().Kill()
+	})
+}
+
+func TestAShortStayIsBilledWithinOnePercentThroughAPauseAndADrain(t *testing.T) {
+	billWithinOnePercent(t, func(w *World, r *Room) {
+		r.Owner().Pause(second)
+		w.vary(4 * second)
+		r.Owner().Drain()
+	})
+}
+
+func TestAStayIsBilledUpToACrashInAnOutage(t *testing.T) {
+	billWithinOnePercent(t, func(w *World, r *Room) {
+		w.Store.Depose(10 * second)
+		w.vary(3 * second)
+		r.Owner().Kill()
+		w.Run(10 * second)
+	})
+}
+
+func TestAReplacedOwnersBytesAreNotBilled(t *testing.T) {
+	billWithinOnePercent(t, func(w *World, r *Room) {
+		zombie := r.Owner()
+		zombie.hideFromWorkers(func() bool { return true })
+		for _, c := range r.Clients {
+			c.Disconnect(2 * second)
+		}
+		w.screens = true
+		zombie.Isolate(time.Hour)
+		w.Run(3 * second)
+	})
+}
+
+func TestAStandbyThatIsPassedOverPassesItsReadingsOn(t *testing.T) {
+	billWithinOnePercent(t, func(w *World, r *Room) {
+		standby := r.Standby()
+		standby.stopDeadline = time.Minute // Without one, a standby that drains would still take over.
+		w.Run(20 * ms)
+		w.Store.term.Placer.Drain(standby.self.Id, true)
+		w.Run(10 * ms)
+		r.Owner().Kill()
+		w.Until(func() bool { return r.Claim.Cause == logpb.Claim_CAUSE_FAILED })
+		w.Require(r.Owner() != standby, "schedule", "the standby has taken over")
+	})
+}
+
+// The estimate misses by what the rate has changed, where the last reading would miss by eight seconds.
+func TestAStaleReadingGivesWayToTheEstimate(t *testing.T) {
+	t.Parallel()
+	estimated := billShortStays(t, 0.05, func(w *World, r *Room) {
+		w.losesReadings, w.screens = true, true
+		w.Run(8 * second)
+		r.Owner().Kill()
+	})
+	expect(t, "some bytes are estimated", estimated > 0, true)
+}

@@ -1,0 +1,14 @@
+# 3042: worn keys make a LiveKit client join again
+
+**Found by** the full audit, with seed 1543678794 at 431486df. Seed 3316230684 showed it again, at the 16th move after a comparison.
+
+**Showed as** `livekit` broken for both standing calls, and `P6 recovery` for the phone that was being listened to. Their gateways logged "the room's owner needs new keys" at an ordinary crash of a worker.
+
+**Cause,** from the servers' logs. The store's nodes had compared logs three minutes before, which leaves keys 15 moves. Each call then had 16 moves, of which the last was a drain, and lost its keys at the crash that came next.
+That is the [stated limit](../../docs/limits.md). Our own clients then make a handshake, and the audit excuses it. A LiveKit client can only join again, which neither the manual nor the audit knew.
+
+**Fix.** A client on libwebrtc [makes a new handshake at a resume](../renewed-keys.md), and keeps her seat, her sids and her tracks. That also serves when the owner dies with the store.
+
+**Tests.** `TestACallOutlastsItsKeys` runs Chromium and `rtc-node`, and `livekit/rtc/renewal_test.go` has the orders of events. The simulated phone now restarts DTLS and SCTP as those do, and repeats packets as the Android SDK does.
+
+**Left.** Firefox and the Go SDK still join again. So does a client that loses a reliable packet in the renewal and cannot repeat it.
