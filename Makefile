@@ -79,7 +79,7 @@ compile-tests:
 
 # The upgrade tests start this.
 old-releases:
-	.ci/build-release b198e301
+	.ci/build-release 614bbe3f
 
 test-pure:
 	.ci/spread '$(PURE)'

@@ -188,7 +188,7 @@ func (s *State) checkNewTrack(track *signalpb.Track, transport *signalpb.Transpo
 		return refuse(signalpb.Error_CODE_INVALID, "%v", err)
 	case slices.Contains(codec.Better, track.Codec) && s.Version() < version.NewCodecs:
 		return TooNew("a track can be " + track.Codec.String())
-	case track.Scalable && s.Version() < version.NewCodecs:
+	case track.Scalable && s.Version() < version.ScalableTracks:
 		return TooNew("a track can be scalable")
 	case slices.ContainsFunc(others, func(other *signalpb.Track) bool { return other.Mid == track.Mid }):
 		return refuse(signalpb.Error_CODE_INVALID, "another track has the MID %q", track.Mid)

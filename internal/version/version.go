@@ -8,10 +8,10 @@ package version
 const (
 	// Previous is the version of the last release, which is the oldest that may run beside this build.
 	// Data of any earlier version rises to it when it is opened.
-	Previous = 5
+	Previous = 6
 	// Current is this build's version. It rises when an older build would misread something new.
 	// Only the upgrade itself compares with it: a feature that did so would stop working during the next upgrade.
-	Current = 6
+	Current = 7
 )
 
 // The version that brought each feature. Those up to Previous are always on, so only the code that reads stored data asks for them.
@@ -73,6 +73,9 @@ const (
 	Parity = 6
 	// IssuerLead tells an app's clock that is ahead from a shard's that is behind.
 	IssuerLead = 6
+
 	// RenewedKeys lets a LiveKit client replace dropped keys within its call.
-	RenewedKeys = 6
+	RenewedKeys = 7
+	// ScalableTracks lets one stream of VP9 carry all of a track's layers.
+	ScalableTracks = 7
 )

@@ -8,7 +8,7 @@ import (
 )
 
 // LastRelease is the commit that a cluster can be upgraded from under calls. The Makefile names it too, to build it before any test runs.
-const LastRelease = "b198e301"
+const LastRelease = "614bbe3f"
 
 // Release returns the lantern command of a released commit, built from this repository's history.
 // It skips the test if the history lacks that commit.

@@ -19,7 +19,7 @@ const (
 
 // takesVP9 reports whether the client may publish that. One that follows no change of codec cannot fall back from it either.
 func (s *participantSession) takesVP9() bool {
-	return s.version() >= version.NewCodecs && s.hello.player() == sdp.FollowsCodecs
+	return s.version() >= version.ScalableTracks && s.hello.player() == sdp.FollowsCodecs
 }
 
 // acceptVP9 takes the section of a track that was announced as VP9.

@@ -3,7 +3,7 @@ import { execSync } from "node:child_process";
 import { mkdtempSync, rmSync } from "node:fs";
 import { join } from "node:path";
 
-export const release = "b198e301";
+export const release = "614bbe3f";
 
 /** Calls a function with a folder that holds the release's SDK and its probe. */
 export function withReleasedSdk<Result>(use: (folder: string) => Result): Result {
