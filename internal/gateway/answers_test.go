@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -58,17 +57,12 @@ func checkFirstAnswers(t *testing.T, c *cluster.Cluster) {
 
 // The gateway's directory may be stale in an outage, so it must not choose the meeting by that.
 func TestTheRepeatOfAnUndecidedCallSaysWhenItWasFirstTried(t *testing.T) {
-	checkUndecidedRepeats(t, version.Current)
-}
-
-func checkUndecidedRepeats(t *testing.T, clusterVersion uint32) {
 	for name, prepare := range map[string]func(*rig){
 		"in a meeting":     func(r *rig) { r.store.move([]string{"r"}, r.workers[0]) },
 		"between meetings": func(*rig) {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inRig(t, 1, func(t *testing.T, r *rig) {
-				r.store.version.Store(clusterVersion)
 				prepare(r)
 				time.Sleep(time.Second)
 				r.outage()

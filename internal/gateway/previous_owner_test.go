@@ -5,14 +5,9 @@ import (
 
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
-	"github.com/lanternwork/lantern/internal/version"
 )
 
 // In these tests the cluster's upgrade is not finished, so an owner may be of the previous release.
-
-func TestTheRepeatOfACallThatReachedNoOwnerIsForItsMeeting(t *testing.T) {
-	checkUndecidedRepeats(t, version.Previous)
-}
 
 func TestTheRepeatOfACallThatFoundNoMeetingIsForNoLaterOne(t *testing.T) {
 	t.Parallel()

@@ -13,21 +13,15 @@ import (
 
 	"github.com/lanternwork/lantern/internal/gateway/admin"
 	"github.com/lanternwork/lantern/internal/room"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
 )
 
-func TestARepeatTellsAnotherGatewayWhenItWasFirstTried(t *testing.T) {
-	t.Run("during an upgrade", func(t *testing.T) { checkFirstTry(t, version.Previous, 0) })
-	t.Run("whose clock is slow", func(t *testing.T) { checkFirstTry(t, version.Current, 800*time.Millisecond) })
-}
-
 // By the repeat, the gateway's clock is behind the shard's as another gateway's could be.
-func checkFirstTry(t *testing.T, clusterVersion uint32, behind time.Duration) {
+func TestARepeatTellsAnotherGatewayWhenItWasFirstTried(t *testing.T) {
+	const behind = 800 * time.Millisecond
 	inRig(t, 1, func(t *testing.T, r *rig) {
-		r.store.version.Store(clusterVersion)
 		app := admin.Client{URL: r.url, Transport: r.http.Transport, Key: "key", Token: r.sign(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}})}
 		create := func() error {
 			defer r.http.CloseIdleConnections()
@@ -37,9 +31,6 @@ func checkFirstTry(t *testing.T, clusterVersion uint32, behind time.Duration) {
 		r.outage()
 		began := time.Now()
 		pending, _ := errors.AsType[*admin.Error](create())
-		if _, err := time.Parse(time.RFC3339Nano, pending.FirstTried); err != nil && clusterVersion == version.Previous {
-			t.Errorf("the last release cannot read the date: %v", err)
-		}
 		r.store.skewUs.Store(behind.Microseconds())
 		r.setStore(true)
 		r.store.move([]string{"r"}, r.workers[0])

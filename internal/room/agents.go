@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/lanternwork/lantern/internal/room/agents"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -46,9 +45,6 @@ func (s *State) aboutBot(entry *logpb.Entry) bool {
 	return entry.GetCredentials().GetTransport().GetJob() != 0 || agents.IsBot(s.members[entry.Event.GetLeft().GetParticipant()])
 }
 
-// AgentsTooNew is the refusal of what the last release would ignore.
-func AgentsTooNew() *signalpb.Error { return TooNew("agents can be dispatched") }
-
 // entriesOfDispatching is entriesOfCommand for one that adds or deletes dispatches.
 func (s *State) entriesOfDispatching(command *clusterpb.Command) []*logpb.Entry {
 	entries, refusal := s.decideDispatching(command)
@@ -68,8 +64,6 @@ func (s *State) decideDispatching(command *clusterpb.Command) ([]*logpb.Entry, *
 	switch _, refusal := s.target(command); {
 	case refusal != nil:
 		return nil, refusal
-	case s.Version() < version.Agents:
-		return nil, AgentsTooNew()
 	case wish.Delete != "":
 		if entries := s.agents.Delete(wish.Delete); entries != nil {
 			return entries, nil

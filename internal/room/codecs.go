@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/codec"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -39,9 +38,6 @@ func checkCodecs(track *signalpb.Track, t *signalpb.Transport) error {
 // Playable returns the better codecs that everybody can play. Somebody counts before she subscribes to anything,
 // so that publishers have changed by the time that she is shown a track, or whoever talks next.
 func (s *State) Playable() media.CodecSet {
-	if s.Version() < version.NewCodecs {
-		return 0
-	}
 	common := media.SetOf(codec.Better...)
 	for _, m := range s.members {
 		common &= PlayableBy(m)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -36,22 +35,6 @@ func TestWhoRulesOutABetterCodec(t *testing.T) {
 		if got := s.Playable().Video(); len(got) != 2 {
 			t.Errorf("after %s has left, %v are playable", name, got)
 		}
-	}
-}
-
-// The last release would take any codec for the track's own.
-func TestNewCodecsWaitForTheUpgrade(t *testing.T) {
-	s := replay(nil)
-	s.Add(Open(version.Previous))
-	ada, _ := joinWith(s, "ada", withNewCodecs)
-	if got := ask(s, ada, parse(`publish{source:SOURCE_CAMERA codec:CODEC_VP9 mid:"0" layers{}}`)); got == accepted {
-		t.Error("a track of VP9 was accepted")
-	}
-	if got := ask(s, ada, parse(`publish{source:SOURCE_CAMERA codec:CODEC_VP8 better_codecs:CODEC_VP9 mid:"0" layers{}}`)); got != accepted {
-		t.Errorf("a track that starts in VP8 got %v", got)
-	}
-	if got := s.Playable(); got != 0 {
-		t.Errorf("%v are playable", got.Video())
 	}
 }
 

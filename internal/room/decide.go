@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/media"
-	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -186,8 +185,6 @@ func (s *State) checkNewTrack(track *signalpb.Track, transport *signalpb.Transpo
 	switch err := checkTrack(track, transport); {
 	case err != nil:
 		return refuse(signalpb.Error_CODE_INVALID, "%v", err)
-	case slices.Contains(codec.Better, track.Codec) && s.Version() < version.NewCodecs:
-		return TooNew("a track can be " + track.Codec.String())
 	case track.Scalable && s.Version() < version.ScalableTracks:
 		return TooNew("a track can be scalable")
 	case slices.ContainsFunc(others, func(other *signalpb.Track) bool { return other.Mid == track.Mid }):

@@ -5,7 +5,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -45,10 +44,6 @@ func (d decision) address(message *signalpb.AppMessage) (*signalpb.AppMessage, *
 		return nil, refuse(signalpb.Error_CODE_NOT_FOUND, "there is no participant %d", to)
 	case !listed:
 		return message, nil
-	case d.Version() < version.Recipients:
-		refusal := TooNew("a message can have several recipients")
-		refusal.RetryAfterMs = 500 // A gateway may hear of the new version before the owner does.
-		return nil, refusal
 	}
 	var ids []uint32
 	for _, identity := range message.ToIdentities {

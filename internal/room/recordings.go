@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/room/recording"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -26,11 +25,9 @@ func (d decision) startRecording(wish *signalpb.StartRecording) *signalpb.Error 
 		return refuse(signalpb.Error_CODE_INVALID, "%v", err)
 	}
 	switch {
-	case d.Version() < version.RecordingOptions && recording.HasOptions(wish):
-		return RecordingOptionsTooNew()
 	case wish.Track != 0 && d.tracks[wish.Track] == nil:
 		return refuse(signalpb.Error_CODE_NOT_FOUND, "the room has no track %d", wish.Track)
-	case d.Version() >= version.RecordingOptions && wish.Layout == "" && recording.HasPicture(wish.Format):
+	case wish.Layout == "" && recording.HasPicture(wish.Format):
 		wish = proto.CloneOf(wish)
 		wish.Layout = recording.Speaker
 	}
@@ -47,17 +44,9 @@ func (d decision) startRecording(wish *signalpb.StartRecording) *signalpb.Error 
 	return nil
 }
 
-// RecordingOptionsTooNew is the refusal of what the last release would ignore.
-func RecordingOptionsTooNew() *signalpb.Error {
-	return TooNew("a recording can have a layout, a track, a name, a label or only sound")
-}
-
 func (d decision) setRecordingLayout(wish *signalpb.RecordingLayout) *signalpb.Error {
 	if refusal := needs(d.grants.GetModerate(), "moderate"); refusal != nil {
 		return refusal
-	}
-	if d.Version() < version.RecordingOptions {
-		return RecordingOptionsTooNew()
 	}
 	r := d.recordings.Find(wish.GetId())
 	if r == nil {

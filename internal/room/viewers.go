@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/room/recording"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -21,8 +20,6 @@ func (s *State) sortedViewers(viewers *signalpb.Viewers) (*signalpb.Viewers, *si
 	switch size := proto.Size(viewers); {
 	case viewers == nil:
 		return nil, nil
-	case s.Version() < version.Viewers:
-		return nil, TooNew("a track can be kept from some people")
 	case size > MaxViewers:
 		return nil, refuse(signalpb.Error_CODE_LIMIT, "%v", tooLong("the list of viewers", size, MaxViewers))
 	}
@@ -31,8 +28,6 @@ func (s *State) sortedViewers(viewers *signalpb.Viewers) (*signalpb.Viewers, *si
 
 func (d decision) restrict(m *signalpb.Restrict) *signalpb.Error {
 	switch track := d.tracks[m.GetTrack()]; {
-	case d.Version() < version.Viewers:
-		return TooNew("a track can be kept from some people")
 	case track == nil:
 		return refuse(signalpb.Error_CODE_NOT_FOUND, "there is no track %d", m.GetTrack())
 	case track.Participant != d.self:

@@ -45,32 +45,14 @@ const (
 	// Timeline adds the timeline, in a room's state and with its saved settings.
 	Timeline = 5
 
-	// FreshSSRCs has every owner give a slot a fresh SSRC when a LiveKit client's gateway asks.
-	FreshSSRCs = 6
-	// RecordingOptions lets a recording have a chosen layout, one track, a name and a label.
-	RecordingOptions = 6
-	// Agents adds dispatches and their jobs.
-	Agents = 6
-	// MovingCalls lets a LiveKit client's call move between gateways.
-	MovingCalls = 6
-	// Recipients lets a message have several.
-	Recipients = 6
-	// Viewers lets a publisher say who may receive a track.
-	Viewers = 6
-	// ShardDates has gateways date an undecided admin call by its shard's clock, in place of their own.
-	ShardDates = 6
 	// Usage has tallies count bytes.
 	Usage = 6
 	// Invitations has a move's destination decide first. Until then a move is refused for a retry.
 	Invitations = 6
 	// Backups adds backups and restores, and the tombstones of deleted rooms.
 	Backups = 6
-	// NewCodecs adds VP9 and AV1, and lets a track change its codec.
-	NewCodecs = 6
 	// CommandSkew has an admin command's entry say how far the shard's clock is from wall time, as a join's does.
 	CommandSkew = 6
-	// Parity lets publishers send video in RED, with parity.
-	Parity = 6
 	// IssuerLead tells an app's clock that is ahead from a shard's that is behind.
 	IssuerLead = 6
 

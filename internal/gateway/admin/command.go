@@ -71,12 +71,6 @@ func (c *call) submit(command *clusterpb.Command) (_ *signalpb.Event, err error)
 	return reply.GetOutcome(), err
 }
 
-// roomHas is false while the room's owner may be of a release that would ignore a feature.
-func (c *call) roomHas(feature uint32) bool { //nolint:unparam // Features that come together have one number.
-	shard := c.Store.For(c.room)
-	return !c.Store.Available(shard) || c.Store.Version(shard) >= feature
-}
-
 // commandID is the same for each try of a call with a key, on gateways of every version, and else random.
 func (c *call) commandID() uint64 {
 	return hash(fmt.Sprintf("%q %q %q", c.Method, c.target(), cmp.Or(c.Header.Get(keyHeader), rand.Text())))

@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/agents"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -36,9 +34,6 @@ func (c *call) dispatching(all ...*adminpb.NewDispatch) (*clusterpb.Dispatching,
 	if err := agents.Check(all...); err != nil {
 		return nil, refusal(signalpb.Error_CODE_INVALID, "%v", err)
 	}
-	if !c.roomHas(version.Agents) {
-		return nil, rejection(room.AgentsTooNew())
-	}
 	wish, call := new(clusterpb.Dispatching), c.commandID()
 	for i, asked := range all {
 		wish.Add = append(wish.Add, &adminpb.Dispatch{Id: fmt.Sprintf("AD_%016x", hash(fmt.Sprint(call, i))), Asked: asked})
@@ -48,9 +43,6 @@ func (c *call) dispatching(all ...*adminpb.NewDispatch) (*clusterpb.Dispatching,
 
 // deleteDispatch answers with the dispatch as it was.
 func (c *call) deleteDispatch() (*adminpb.Dispatch, error) {
-	if !c.roomHas(version.Agents) {
-		return nil, rejection(room.AgentsTooNew())
-	}
 	id := c.PathValue("dispatch")
 	before := c.findDispatch(id)
 	if _, err := c.submit(&clusterpb.Command{Dispatching: &clusterpb.Dispatching{Delete: id}}); err != nil {

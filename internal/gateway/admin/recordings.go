@@ -8,9 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/recording"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -39,9 +37,6 @@ func (c *call) startRecording() (*adminpb.Recording, error) {
 	if err := recording.Check(wish); err != nil {
 		return nil, refusal(signalpb.Error_CODE_INVALID, "%v", err)
 	}
-	if recording.HasOptions(wish) && !c.roomHas(version.RecordingOptions) {
-		return nil, rejection(room.RecordingOptionsTooNew())
-	}
 	return c.changeRecording(&signalpb.Change{Kind: &signalpb.Change_StartRecording{StartRecording: wish}})
 }
 
@@ -50,9 +45,6 @@ func (c *call) setRecordingLayout() (*adminpb.Recording, error) {
 	c.body = &m
 	if err := c.decode(&m); err != nil {
 		return nil, err
-	}
-	if !c.roomHas(version.RecordingOptions) {
-		return nil, rejection(room.RecordingOptionsTooNew())
 	}
 	wish := &signalpb.RecordingLayout{Id: c.PathValue("recording"), Layout: m.GetLayout()}
 	return c.changeRecording(&signalpb.Change{Kind: &signalpb.Change_RecordingLayout{RecordingLayout: wish}})

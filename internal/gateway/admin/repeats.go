@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -94,8 +93,6 @@ func (c *call) firstTried() string {
 		return c.Header.Get(firstTriedHeader)
 	case !c.knowsClock(shard):
 		return time.Now().Add(-room.UndatedAge).UTC().Format(time.RFC3339Nano)
-	case c.Store.Version(shard) < version.ShardDates:
-		return c.try.First.UTC().Format(time.RFC3339Nano)
 	default:
 		return fmt.Sprintf(shardDate, shard, (c.Store.Time(shard) - time.Since(c.try.First)).Microseconds())
 	}

@@ -19,7 +19,6 @@ import (
 
 	"github.com/lanternwork/lantern/internal/bearer"
 	"github.com/lanternwork/lantern/internal/livekit/access"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/token"
 )
@@ -34,7 +33,6 @@ const (
 // Store is the gateway's side of shards.Set.
 type Store interface {
 	Count() int
-	Version(shard int) uint32
 	Call(ctx context.Context, shard int, m *clusterpb.ToStore) (*clusterpb.Reply, error)
 }
 
@@ -136,10 +134,10 @@ func (d *Dispatcher) search() {
 	var asking sync.Map
 	for sleep(d.ctx, searchGap/2+rand.N(searchGap)) { //nolint:gosec // It is only jitter.
 		searches := d.searches()
+		if len(searches) == 0 {
+			continue
+		}
 		for shard := range d.Store.Count() {
-			if len(searches) == 0 || d.Store.Version(shard) < version.Agents {
-				continue
-			}
 			if _, busy := asking.LoadOrStore(shard, true); !busy {
 				go func() {
 					defer asking.Delete(shard)

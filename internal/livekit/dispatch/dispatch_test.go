@@ -18,7 +18,6 @@ import (
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/livekit/access"
 	"github.com/lanternwork/lantern/internal/room/agents"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/livekitpb"
@@ -58,8 +57,7 @@ func (r *rig) keys() []token.Key {
 	return []token.Key{ownKey, acmeKey}
 }
 
-func (*rig) Count() int         { return 1 }
-func (*rig) Version(int) uint32 { return version.Agents }
+func (*rig) Count() int { return 1 }
 
 func (r *rig) Call(_ context.Context, _ int, m *clusterpb.ToStore) (*clusterpb.Reply, error) {
 	shard := new(clusterpb.Shard)

@@ -8,16 +8,12 @@ import (
 
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/media"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-const (
-	noAudiences = "a track can be kept from some people only after 'lantern upgrade finish'"
-	// maxTokenAudience is in bytes. Clients repeat their audience after a resume, and until then a new track is for nobody.
-	maxTokenAudience = 512
-)
+// maxTokenAudience is in bytes. Clients repeat their audience after a resume, and until then a new track is for nobody.
+const maxTokenAudience = 512
 
 // restrict takes the client's say on who may receive its tracks, both those that it has and later ones.
 func (ps *publications) restrict(m *livekitpb.Audience) {
@@ -68,12 +64,7 @@ func (ps *publications) viewersOf(p *publication) *signalpb.Viewers {
 	return &signalpb.Viewers{Identities: slices.Compact(identities)}
 }
 
-// askToRestrict ends a track that the room will not keep from anybody.
 func (ps *publications) askToRestrict(p *publication) {
-	if ps.restricted && ps.version() < version.Viewers {
-		ps.stopTrack(p, noAudiences)
-		return
-	}
 	ps.changes.add(func() *signalpb.Change {
 		viewers, track := ps.viewersOf(p), ps.roster.Track(p.track.Id)
 		if track == nil || p.ended || proto.Equal(viewers, track.Viewers) {

@@ -14,7 +14,6 @@ import (
 	"github.com/lanternwork/lantern/internal/media/handshake"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/sdp"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -183,8 +182,8 @@ func (c *connection) receive(datagram []byte) {
 	case kind == protocol.ContentTypeHandshake && c.lastFlight != nil:
 		c.sendLastFlight()
 	default:
-		// Clients send their packets on the connection that they offer. Until a call can move, no gateway could use what they repeat.
-		c.channels.Withholds = c.channels.Withholds || !c.opensChannels && c.version() >= version.MovingCalls
+		// Clients send their packets on the connection that they offer.
+		c.channels.Withholds = !c.opensChannels
 		packets, err := c.records.Open(datagram)
 		for _, packet := range packets {
 			if c.renewal != shaking || c.endRenewal(packet) {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/lanternwork/lantern/internal/datachannel"
 	"github.com/lanternwork/lantern/internal/gateway/session"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -74,8 +73,7 @@ func (ds *deliveries) encode(sender *signalpb.Participant, m *signalpb.AppMessag
 	if position == 0 {
 		packet.Kind = livekitpb.DataPacket_LOSSY
 	}
-	// A gateway of the last release would take that from anybody.
-	if m.GetSpeaksFor() != "" && ds.version() >= version.MovingCalls {
+	if m.GetSpeaksFor() != "" {
 		packet.ParticipantIdentity = m.GetSpeaksFor()
 	}
 	return session.Encode(packet)
@@ -182,7 +180,7 @@ func (ds *deliveries) before(parcels ...[]parcel) uint64 {
 // staleAfter returns the age at which the client's token should have a newer position.
 func (ds *deliveries) staleAfter() time.Duration {
 	switch position := ds.before(ds.sent, ds.held); {
-	case position == ds.saved || ds.version() < version.MovingCalls:
+	case position == ds.saved:
 		return tokenRenewal
 	case ds.had > ds.saved && ds.since(ds.delivered) >= deliveredRenewal:
 		return deliveredRenewal

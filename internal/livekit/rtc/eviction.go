@@ -6,13 +6,12 @@ import (
 
 	"github.com/lanternwork/lantern/internal/livekit/model"
 	"github.com/lanternwork/lantern/internal/media/handshake"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// A stopping gateway asks each client to resume, and the gateway that she comes to takes her call over. Until the cluster's upgrade
-// is finished she must join again instead, and so do some SDKs if one attempt to resume fails. She then drops her data channels, and repeats nothing.
+// A stopping gateway asks each client to resume, and the gateway that she comes to takes her call over. If her handshake never
+// ends she must join again instead, and so do some SDKs if one attempt to resume fails. She then drops her data channels, and repeats nothing.
 // So the gateway first lets those run empty, and gives her a token with which the next can fetch what she misses meanwhile.
 
 const (
@@ -49,10 +48,7 @@ func (c *call) evict() {
 func (c *call) planEviction() {
 	e := &c.eviction
 	e.attempts, e.asked, c.deliveries.withholding = e.attempts+1, time.Time{}, false
-	attempt, wait := e.attempts, time.Duration(0)
-	if c.version() >= version.MovingCalls {
-		wait = max(balancerWait, c.settled.Sub(c.now))
-	}
+	attempt, wait := e.attempts, max(balancerWait, c.settled.Sub(c.now))
 	since := c.now.Add(wait)
 	var try func()
 	try = func() {
@@ -66,7 +62,7 @@ func (c *call) planEviction() {
 // sendAwayIfEmpty reports whether it has.
 func (c *call) sendAwayIfEmpty(waited time.Duration) bool {
 	silence, movable := c.messages.silence(), c.movable()
-	if shaking := !movable && c.version() >= version.MovingCalls; shaking && c.socket != nil && waited < handshake.Timeout {
+	if !movable && c.socket != nil && waited < handshake.Timeout {
 		return false
 	}
 	overdue := waited > EvictionTimeout || movable && waited > emptyWait

@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/sdp"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -27,7 +26,7 @@ type handover struct {
 // movable reports whether another gateway could go on from here. None can in the middle of a handshake.
 func (c *call) movable() bool {
 	shaking := func(conn *connection) bool { return conn.described != nil && !conn.secured() }
-	return c.version() >= version.MovingCalls && c.down.channels.Established() && !slices.ContainsFunc(c.connections(), shaking) && !c.left
+	return c.down.channels.Established() && !slices.ContainsFunc(c.connections(), shaking) && !c.left
 }
 
 func sealContext(room, identity string) []byte { return []byte("call\x00" + room + "\x00" + identity) }

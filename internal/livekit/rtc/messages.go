@@ -10,7 +10,6 @@ import (
 	"github.com/lanternwork/lantern/internal/datachannel"
 	"github.com/lanternwork/lantern/internal/livekit/model"
 	"github.com/lanternwork/lantern/internal/room"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -131,12 +130,8 @@ func (ms *messages) takeLossy(encoded []byte) {
 	switch {
 	case !addressed:
 		send(0, nil)
-	case ids != nil && ms.version() >= version.Recipients:
+	case ids != nil:
 		send(ids[0], ids[1:])
-	default:
-		for _, id := range ids {
-			send(id, nil)
-		}
 	}
 }
 
@@ -145,21 +140,15 @@ func (ms *messages) enqueue(packets ...*livekitpb.DataPacket) {
 	for _, packet := range packets {
 		ms.ledger.pass(packet)
 		identities, addressed := ms.recipients(packet)
-		add := func(to *signalpb.Participant, identities []string) {
-			message := &signalpb.AppMessage{ToIdentities: identities, Sequence: packet.GetSequence(), SpeaksFor: ms.speaker(packet)}
-			message.Topic, message.Data = model.Message(packet)
-			if ms.from.channels.Withholds {
-				message.Mark = uint64(ms.ledger.reached)
-			}
-			ms.outbox.letters = append(ms.outbox.letters, &letter{message: message, to: to, lossy: packet.Kind == livekitpb.DataPacket_LOSSY})
-		}
-		if !addressed || identities != nil && ms.version() >= version.Recipients {
-			add(nil, identities)
+		if addressed && identities == nil {
 			continue
 		}
-		for _, p := range ms.present(identities) {
-			add(p, nil)
+		message := &signalpb.AppMessage{ToIdentities: identities, Sequence: packet.GetSequence(), SpeaksFor: ms.speaker(packet)}
+		message.Topic, message.Data = model.Message(packet)
+		if ms.from.channels.Withholds {
+			message.Mark = uint64(ms.ledger.reached)
 		}
+		ms.outbox.letters = append(ms.outbox.letters, &letter{message: message, lossy: packet.Kind == livekitpb.DataPacket_LOSSY})
 	}
 }
 

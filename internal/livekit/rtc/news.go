@@ -20,8 +20,6 @@ const (
 	departureMemory = time.Minute
 	// departureDelay is how long the news of a departure may wait for the leaver's packets.
 	departureDelay = 10 * time.Second
-	// usualLevel stands for a talker's under an owner of the last release, which announces none.
-	usualLevel = 0.5
 )
 
 // ratings has LiveKit's level and score for each of a room's.
@@ -271,12 +269,9 @@ func differing[V comparable](a, b map[uint32]V) []uint32 {
 // setTalkers gives a participant the amplitude of her loudest track, from 0 to 1.
 func (n *news) setTalkers(m *signalpb.Talkers) {
 	talking := map[uint32]float32{}
-	for i, id := range m.GetTracks() {
-		level := float32(usualLevel)
-		if i < len(m.GetLevels()) {
-			level = float32(math.Pow(10, -float64(m.Levels[i])/20))
-		}
-		if t := n.roster.Track(id); t != nil {
+	for i, decibels := range m.GetLevels() {
+		level := float32(math.Pow(10, -float64(decibels)/20))
+		if t := n.roster.Track(m.Tracks[i]); t != nil {
 			talking[t.Participant] = max(talking[t.Participant], level)
 		}
 	}

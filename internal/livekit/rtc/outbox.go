@@ -1,7 +1,6 @@
 package rtc
 
 import (
-	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -18,14 +17,6 @@ type letter struct {
 	lossy   bool
 	// refused is called, if it is set, when the room will never take the letter.
 	refused func()
-	// to is set only while the room can take no list of recipients. Each then gets a letter of her own.
-	to *signalpb.Participant
-}
-
-// mayOvertake reports that a letter could reach somebody first, if she has joined again and an earlier one must be sent to her anew.
-func (l *letter) mayOvertake(earlier *letter) bool {
-	toHerNextSession := l.to.GetIdentity() == earlier.to.GetIdentity() && l.to.GetId() != earlier.to.GetId()
-	return earlier.to != nil && (l.to == nil || toHerNextSession)
 }
 
 // outbox commits a client's packets once and in order, with many under way. They are asked
@@ -61,10 +52,10 @@ func (o *outbox) ask() {
 		l, counter := o.letters[o.asked], o.session.NextCounter()
 		if o.asked == 0 {
 			o.first = counter
-		} else if counter != o.next || slices.ContainsFunc(o.letters[:o.asked], l.mayOvertake) {
+		} else if counter != o.next {
 			return
 		}
-		o.next, l.message.To = counter+1, cmp.Or(l.to.GetId(), l.message.To)
+		o.next = counter + 1
 		change := &signalpb.Change{Kind: &signalpb.Change_Message{Message: l.message}}
 		// By the time of the post, the roster has all that came before the answer.
 		o.session.RequestInChain(o.first, change, func(_ *signalpb.Event, why *signalpb.Error) { o.post(func() { o.answered(l, why) }) })
@@ -74,7 +65,7 @@ func (o *outbox) ask() {
 func (o *outbox) answered(l *letter, why *signalpb.Error) {
 	o.storeFull = why.GetCode() == signalpb.Error_CODE_FULL || o.storeFull && why != nil
 	o.asked--
-	if why.GetRetryAfterMs() != 0 || o.follow(l, why) {
+	if why.GetRetryAfterMs() != 0 {
 		o.halted, o.pause = true, max(o.pause, retryAfter(why))
 	} else {
 		if why.GetCode() == signalpb.Error_CODE_LIMIT {
@@ -89,14 +80,4 @@ func (o *outbox) answered(l *letter, why *signalpb.Error) {
 	if o.halted && o.asked == 0 {
 		o.after(o.pause, func() { o.halted, o.pause = false, 0 })
 	}
-}
-
-// follow gives a refused letter to the session that has replaced its recipient, and reports whether there is one.
-func (o *outbox) follow(l *letter, why *signalpb.Error) bool {
-	if l.to == nil || why.GetCode() != signalpb.Error_CODE_NOT_FOUND {
-		return false
-	}
-	last := l.to
-	l.to = identified(o.roster.Participants, last.GetIdentity())
-	return l.to != nil && l.to.Id != last.Id
 }

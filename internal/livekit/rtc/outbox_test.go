@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/media/handshake"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 )
 
@@ -70,20 +71,6 @@ func TestPacketsGoTogetherAndAreRepeatedInOrder(t *testing.T) {
 	})
 }
 
-func TestNoPacketOvertakesOneThatFollowsItsRecipient(t *testing.T) {
-	for want, to := range map[string][]string{"|a5": nil, "|a5b5": {"bob"}} {
-		onBench(t, func(b *bench) {
-			b.server = upgradingServer
-			b.sends("a", "bob")
-			b.roomSays(`feed{events{left{participant:1}} events{joined{id:5 identity:"bob"}}}`)
-			b.sends("b", to...)
-			b.expectAsked("|a1")
-			b.answers(`feed{events{actor:3 counter:%d rejected{code:CODE_NOT_FOUND}}}`)
-			b.expectAsked(want)
-		})
-	}
-}
-
 func TestALeaversPacketsHaveAsLongAsTheyNeed(t *testing.T) {
 	onBench(t, func(b *bench) {
 		b.sends("ab")
@@ -118,15 +105,15 @@ func TestALeaverDoesNotWaitForEverForSpaceInTheStore(t *testing.T) {
 	})
 }
 
+// Her channels never open, so her call cannot move.
 func TestAClientIsHeardWhileItWaitsToJoinAgain(t *testing.T) {
-	onBench(t, func(b *bench) {
-		b.server = upgradingServer
-		b.evict()
-		b.pass(time.Second)
-		if !b.eviction.told || b.ending != nil {
-			b.Errorf("it has been told: %v, and the call's end is %v", b.eviction.told, b.ending)
-		}
-	})
+	b := newBench(t)
+	b.evict()
+	b.now = b.now.Add(balancerWait + handshake.Timeout + time.Second)
+	b.settle()
+	if !b.eviction.told || b.ending != nil {
+		t.Errorf("it has been told: %v, and the call's end is %v", b.eviction.told, b.ending)
+	}
 }
 
 // The room ends her session in the commit that moves her, and takes no request of hers afterwards.

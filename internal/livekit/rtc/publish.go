@@ -13,7 +13,6 @@ import (
 	"github.com/lanternwork/lantern/internal/livekit/model"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/sdp"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -87,8 +86,6 @@ func (ps *publications) announce(add *livekitpb.AddTrack) {
 		refusal.Message = "unimplemented: a track has one codec in lantern"
 	case proto.Size(add) > maxAnnouncement:
 		refusal.Code, refusal.Message = livekitpb.Outcome_CODE_LIMIT, "the track's description is too long"
-	case ps.restricted && ps.version() < version.Viewers:
-		refusal.Message = noAudiences
 	case !room.MayPublish(ps.self.GetGrants(), track.Source) && (!track.Muted || !ps.self.GetGrants().GetPublish()):
 		refusal.Code, refusal.Message = livekitpb.Outcome_CODE_FORBIDDEN, "this participant may not publish from a "+enum.Word(track.Source)
 	case len(ps.tracks()) >= room.MaxTracks:

@@ -83,7 +83,7 @@ func serverAt(cluster uint32) *Server {
 	return s
 }
 
-var testServer, upgradingServer = serverAt(version.Current), serverAt(version.Previous)
+var testServer = serverAt(version.Current)
 
 const benchRoster = `roster{position:10 participants{id:1 identity:"bob"} participants{id:3 identity:"ada" grants{publish:true subscribe:true}}
 	tracks{id:2 participant:1 source:SOURCE_CAMERA codec:CODEC_VP8 layers{}}}`
@@ -389,21 +389,19 @@ func TestAStoppingGatewayLetsAHandshakeEnd(t *testing.T) {
 func TestAnEvictionWaitsForThePacketInHandButNotForEver(t *testing.T) {
 	for _, commits := range []bool{true, false} {
 		onBench(t, func(b *bench) {
-			b.server = upgradingServer
 			b.sends("x")
-			b.pass(time.Second)
 			b.evict()
-			b.pass(EvictionTimeout / 2)
-			if b.eviction.told {
+			b.pass(balancerWait + emptyWait/4)
+			if !b.eviction.asked.IsZero() {
 				t.Fatal("the client is sent away before its packet has committed")
 			}
 			if commits {
 				b.commit()
 			} else {
-				b.pass(EvictionTimeout / 2)
+				b.pass(emptyWait / 2)
 			}
-			b.pass(time.Second)
-			if !b.eviction.told {
+			b.pass(emptyWait / 2)
+			if b.eviction.asked.IsZero() {
 				t.Errorf("the client is still kept (its packet commits: %v)", commits)
 			}
 		})

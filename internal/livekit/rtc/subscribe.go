@@ -9,17 +9,12 @@ import (
 	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/sdp"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-const (
-	// refusalRest is the least time before a slot whose change was refused asks again.
-	refusalRest = 50 * time.Millisecond
-	// renewalWait is how long a slot waits for a fresh SSRC while its owner may be of the last release, which gives none.
-	renewalWait = time.Second
-)
+// refusalRest is the least time before a slot whose change was refused asks again.
+const refusalRest = 50 * time.Millisecond
 
 // slot is one of a transport's streams toward the client. It is tied to a section for as long as it has one track.
 type slot struct {
@@ -150,7 +145,6 @@ func (ss *subscriptions) renew() {
 			// A slot whose SSRC is only reserved would be given that one again.
 			if s := &ss.slots[i]; s.renewing != route && confirmed {
 				s.renewing, ssrcs = route, append(ssrcs, ss.ssrc(i))
-				ss.reuseIfIgnored(i)
 			}
 		}
 	}
@@ -166,18 +160,6 @@ func (ss *subscriptions) forgetSSRCs() {
 	for i := range ss.slots {
 		ss.slots[i].ssrc = 0
 	}
-}
-
-func (ss *subscriptions) reuseIfIgnored(slot int) {
-	if ss.version() >= version.FreshSSRCs {
-		return
-	}
-	ss.after(renewalWait, func() {
-		if s := &ss.slots[slot]; s.track == 0 && s.renewing != nil {
-			s.ssrc = 0
-			ss.revision++
-		}
-	})
 }
 
 func (ss *subscriptions) confirm(m *signalpb.Confirm) {

@@ -44,11 +44,6 @@ func Check(wish *signalpb.StartRecording) error {
 	return nil
 }
 
-// HasOptions reports whether a wish has any that the last release would ignore or refuse.
-func HasOptions(wish *signalpb.StartRecording) bool {
-	return SoundOnly(wish.Format) || wish.Layout != "" || wish.Track != 0 || wish.Name != "" || wish.Label != ""
-}
-
 func checkLayout(format, layout string) error {
 	switch {
 	case !HasPicture(format):

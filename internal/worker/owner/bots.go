@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room/agents"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -93,9 +92,6 @@ func (b *bots) take(offer *clusterpb.JobOffer) {
 }
 
 func (b *bots) vacancies(automatic bool) []agents.Vacancy {
-	if b.state.Version() < version.Agents {
-		return nil
-	}
 	return b.state.Agents().Vacancies(automatic, b.silent)
 }
 

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -29,7 +28,7 @@ type flush struct {
 func (f *flushes) awaits(id uint32) bool {
 	p, now := f.people[id], f.clock()
 	hasCall := p != nil && len(p.sessions) > 0 && p.keyed
-	if !hasCall || !room.HasGatewayDTLS(f.state.Member(id)) || f.state.Version() < version.MovingCalls {
+	if !hasCall || !room.HasGatewayDTLS(f.state.Member(id)) {
 		return false
 	}
 	if now-p.flush.began > flushLifetime {
