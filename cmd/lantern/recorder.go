@@ -51,6 +51,9 @@ func webURL(text string) *url.URL {
 // check reads no file.
 func (c *recorderCommand) check() error {
 	found := []error{checkName(c.Name), checkGiven("--gateway", strings.Join(c.Gateway, "")), checkGiven("--token-keys", c.TokenKeys), c.checkStorage(), checkOps(c.Ops)}
+	if _, err := recorder.ParseStreamHosts(c.StreamHosts); err != nil {
+		found = append(found, fmt.Errorf("--stream-hosts: %w", err))
+	}
 	for _, gateway := range c.Gateway {
 		if webURL(gateway) == nil {
 			found = append(found, fmt.Errorf("--gateway: %q must start with http:// or https://", gateway))
@@ -93,7 +96,10 @@ func (c *recorderCommand) Run(ctx context.Context) (err error) {
 	if err := c.check(); err != nil {
 		return err
 	}
-	cfg := recorder.Config{Name: c.Name, Gateways: c.Gateway, FFmpeg: c.FFmpeg, StreamHosts: c.StreamHosts, Capacity: cmp.Or(int(c.Capacity), runtime.GOMAXPROCS(0)), Ops: c.Ops}
+	cfg := recorder.Config{Name: c.Name, Gateways: c.Gateway, FFmpeg: c.FFmpeg, Capacity: cmp.Or(int(c.Capacity), runtime.GOMAXPROCS(0)), Ops: c.Ops}
+	if cfg.StreamHosts, err = recorder.ParseStreamHosts(c.StreamHosts); err != nil {
+		return err
+	}
 	if cfg.Key, err = keyFile("--token-keys", c.TokenKeys); err != nil {
 		return err
 	}

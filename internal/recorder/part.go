@@ -3,10 +3,6 @@ package recorder
 import (
 	"cmp"
 	"errors"
-	"fmt"
-	"net/url"
-	"path"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -106,29 +102,13 @@ func (j *job) startOutput(writer *parts.Writer) (output, error) {
 	case recording.HLS:
 		cfg.Segment = writer.AddSegment
 	case recording.RTMP:
-		cfg.URL, cfg.Untried = j.assigned.Url, wish.State == recording.Starting
-		if cfg.URL == "" {
-			return nil, errors.New("the stream's URL was sealed under a key that the gateways no longer have: start the stream again")
-		}
-		if err := j.checkStreamHost(cfg.URL); err != nil {
+		destination, err := j.StreamHosts.destination(j.assigned.Url, j.libraries)
+		if err != nil {
 			return nil, err
 		}
+		cfg.URL, cfg.Untried = destination, wish.State == recording.Starting
 	default:
 		return nil, errors.New("this recorder does not know the format " + wish.Format)
 	}
 	return programme.Start(j.open, cfg), nil
-}
-
-// checkStreamHost fails unless the operator has allowed a stream's server.
-func (cfg Config) checkStreamHost(streamURL string) error {
-	u, err := url.Parse(streamURL)
-	if err != nil {
-		return errors.New("the stream's URL is malformed") // The error would quote its key.
-	}
-	for _, pattern := range cfg.StreamHosts {
-		if matches, _ := path.Match(strings.ToLower(pattern), strings.ToLower(u.Hostname())); matches {
-			return nil
-		}
-	}
-	return fmt.Errorf("the recorder's --stream-hosts does not allow %s", u.Hostname())
 }

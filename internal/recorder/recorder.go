@@ -37,8 +37,8 @@ type Config struct {
 	Storage storage.Storage
 	// FFmpeg is that program's name or path.
 	FFmpeg string
-	// StreamHosts has patterns, as for path.Match, of the servers that streams may go to.
-	StreamHosts []string
+	// StreamHosts are the servers that streams may go to.
+	StreamHosts StreamHosts
 	// Capacity is how many recordings it takes at once.
 	Capacity int
 	// Ops is the address for health checks and metrics, and may be empty.

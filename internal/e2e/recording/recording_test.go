@@ -107,6 +107,7 @@ func TestARecordingWaitsForARecorderAndSaysSo(t *testing.T) {
 	for _, wish := range []*adminpb.StartRecording{
 		{Format: "avi"}, {Format: "rtmp"}, {Format: "tracks", Height: 720}, {Height: 721}, {Format: "mp4", Url: "rtmp://127.0.0.1/live/key"},
 		{Url: "/tmp/film.flv"}, {Url: "http://127.0.0.1/live"}, {Url: "rtmp://127.0.0.1/live/key timeout=1"}, {Url: "rtmp:///live/key"},
+		{Url: "rtmp://127.0.0.1:1:localhost:1/live/key"},
 	} {
 		if refusal, _ := errors.AsType[*admin.Error](m.call(http.MethodPost, wish, new(adminpb.Recording), admin.Path("rooms", roomName, "recordings"))); refusal == nil || refusal.Status != http.StatusBadRequest {
 			t.Errorf("%v gets %v", wish, refusal)

@@ -6,14 +6,11 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strings"
 
 	"github.com/lanternwork/lantern/internal/room/recording"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
-
-const maxStreamURL = 1024
 
 func (c *call) startRecording() (*adminpb.Recording, error) {
 	var m adminpb.StartRecording
@@ -29,10 +26,11 @@ func (c *call) startRecording() (*adminpb.Recording, error) {
 	}
 	// An empty url is an unset variable, and must not make a file in place of a stream.
 	if c.rawBody != nil && c.bodyHas("url") {
-		if !isStreamURL(m.GetUrl()) {
-			return nil, refusal(signalpb.Error_CODE_INVALID, "the url must be like rtmp://HOST/APP/KEY or rtmps://HOST/APP/KEY, in at most %d ASCII characters with no space", maxStreamURL)
+		destination, err := recording.ParseStreamURL(m.GetUrl())
+		if err != nil {
+			return nil, refusal(signalpb.Error_CODE_INVALID, "%v", err)
 		}
-		wish.Format, wish.SealedUrl = cmp.Or(m.GetFormat(), recording.RTMP), c.Sealer.Seal([]byte(m.GetUrl()), streamContext(c.room))
+		wish.Format, wish.SealedUrl = cmp.Or(m.GetFormat(), recording.RTMP), c.Sealer.Seal([]byte(destination.WithSecrets()), streamContext(c.room))
 	}
 	if err := recording.Check(wish); err != nil {
 		return nil, refusal(signalpb.Error_CODE_INVALID, "%v", err)
@@ -48,14 +46,6 @@ func (c *call) setRecordingLayout() (*adminpb.Recording, error) {
 	}
 	wish := &signalpb.RecordingLayout{Id: c.PathValue("recording"), Layout: m.GetLayout()}
 	return c.changeRecording(&signalpb.Change{Kind: &signalpb.Change_RecordingLayout{RecordingLayout: wish}})
-}
-
-// isStreamURL also keeps out what ffmpeg would take for a file, or for options after a space.
-func isStreamURL(text string) bool {
-	u, err := url.Parse(text)
-	return err == nil && u.Hostname() != "" && len(u.Path) > 1 && len(text) <= maxStreamURL &&
-		(strings.HasPrefix(text, "rtmp://") || strings.HasPrefix(text, "rtmps://")) &&
-		!strings.ContainsFunc(text, func(r rune) bool { return r <= ' ' || r > '~' })
 }
 
 func streamContext(room string) []byte { return []byte("stream of " + room) }

@@ -42,19 +42,21 @@ func start(ctx context.Context, program string, args []string, files []*os.File)
 	return p, nil
 }
 
-// Libraries are the optional decoders that a build of ffmpeg has.
+// Libraries are the optional ones that a build of ffmpeg has.
 type Libraries struct {
 	// AV1 is needed for that codec, since ffmpeg's own decoder takes a graphics card.
 	AV1 bool
 	// VP9 is libvpx, which puts out only the best of a picture's spatial layers. ffmpeg's own decoder puts out the worst first.
 	VP9 bool
+	// RTMP is librtmp, which then replaces ffmpeg's own client and its parser of URLs.
+	RTMP bool
 }
 
 // LibrariesOf asks the program.
 func LibrariesOf(ctx context.Context, program string) (Libraries, error) {
-	listed, err := exec.CommandContext(ctx, program, "-decoders").Output()
+	listed, err := exec.CommandContext(ctx, program, "-decoders").CombinedOutput() // Its banner says how it was configured.
 	has := func(name string) bool { return slices.Contains(strings.Fields(string(listed)), name) }
-	return Libraries{AV1: has("libdav1d") || has("libaom-av1"), VP9: has("libvpx-vp9")}, err
+	return Libraries{AV1: has("libdav1d") || has("libaom-av1"), VP9: has("libvpx-vp9"), RTMP: has("--enable-librtmp")}, err
 }
 
 // Direction says which way a pipe leads.

@@ -7,9 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
 	"os"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -48,17 +46,17 @@ func startEncoder(ctx context.Context, cfg Config, first int) (*encoder, error) 
 		-filter_threads 1 -threads 4 -c:v libx264 -preset superfast -tune zerolatency -x264-params sliced-threads=0 -crf 24 -maxrate %[7]dk -bufsize %[8]dk -sc_threshold 0
 		-af atrim=start_sample=%[9]d,alimiter=level=disabled -c:a aac -aac_coder fast -b:a 128k`,
 		atOnce, cfg.width(), cfg.Height, frameRate, sampleRate, channels, kilobits, 2*kilobits, aacFrame))
-	if cfg.URL == "" {
+	if cfg.URL == nil {
 		if first > 0 { // It counts its packets afresh.
 			args = append(args, "-output_ts_offset", fmt.Sprint(lengthOf(first).Seconds()), "-mpegts_flags", "initial_discontinuity")
 		}
 		// With these periods the muxer repeats its tables only before each keyframe, which is where segments begin.
 		args = append(append(args, "-g", fmt.Sprint(segmentFrames)), strings.Fields("-f mpegts -pat_period 1000000 -sdt_period 1000000 -pes_payload_size 0 -flush_packets 1 pipe:5")...)
 	} else {
-		if strings.HasPrefix(cfg.URL, "rtmps:") {
+		if cfg.URL.TLS() {
 			args = append(args, "-tls_verify", "1") // By default ffmpeg 5.1 takes any certificate.
 		}
-		args = append(append(args, strings.Fields("-progress pipe:5 -rw_timeout 10000000 -f flv -flvflags no_duration_filesize")...), "-g", fmt.Sprint(streamFrames), cfg.URL)
+		args = append(append(args, strings.Fields("-progress pipe:5 -rw_timeout 10000000 -f flv -flvflags no_duration_filesize")...), "-g", fmt.Sprint(streamFrames), cfg.URL.WithSecrets())
 	}
 	process, pipes, err := ffmpeg.Start(ctx, cfg.FFmpeg, args, []ffmpeg.Direction{ffmpeg.In, ffmpeg.In, ffmpeg.Out})
 	if err != nil {
@@ -69,7 +67,7 @@ func startEncoder(ctx context.Context, cfg Config, first int) (*encoder, error) 
 }
 
 func (e *encoder) timeout() time.Duration {
-	if e.URL != "" {
+	if e.URL != nil {
 		return streamTimeout
 	}
 	return stuckAfter
@@ -102,7 +100,7 @@ func (e *encoder) drain(flowing func(), take func(segment)) error {
 		flowing()
 	}
 	var last segment
-	if e.URL != "" {
+	if e.URL != nil {
 		_, err = io.Copy(io.Discard, output)
 	} else {
 		last, err = cutSegments(output, take)
@@ -120,27 +118,9 @@ func (e *encoder) drain(flowing func(), take func(segment)) error {
 }
 
 func (e *encoder) wait() error {
-	if err := e.process.Wait(); err != nil {
-		return errors.New(withoutSecrets(err.Error(), e.URL))
+	err := e.process.Wait()
+	if err != nil && e.URL != nil {
+		return errors.New(e.URL.Redact(err.Error()))
 	}
-	return nil
-}
-
-// withoutSecrets takes all of a stream's URL but its host out of a text. ffmpeg quotes the whole, and a server may quote the key.
-func withoutSecrets(text, streamURL string) string {
-	u, err := url.Parse(streamURL)
-	if streamURL == "" || err != nil {
-		return text
-	}
-	const shortestSecret, hidden = 4, "***"
-	text = strings.ReplaceAll(text, streamURL, u.Scheme+"://"+u.Host+"/"+hidden)
-	secrets := strings.Replace(strings.TrimPrefix(streamURL, u.Scheme), u.Host, "/", 1)
-	words := strings.FieldsFunc(secrets, func(r rune) bool { return strings.ContainsRune(":/@?&=#", r) })
-	slices.SortFunc(words, func(a, b string) int { return len(b) - len(a) }) // A key may begin with the name of its app.
-	for _, word := range words {
-		if decoded, _ := url.QueryUnescape(word); len(word) >= shortestSecret {
-			text = strings.NewReplacer(word, hidden, cmp.Or(decoded, word), hidden).Replace(text)
-		}
-	}
-	return text
+	return err
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/lanternwork/lantern/internal/recorder/capture"
 	"github.com/lanternwork/lantern/internal/recorder/ffmpeg"
 	"github.com/lanternwork/lantern/internal/recorder/layout"
+	"github.com/lanternwork/lantern/internal/room/recording"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -53,7 +54,7 @@ type Config struct {
 	// Clock is the room's.
 	Clock func() time.Time
 	// URL is where to send it by RTMP.
-	URL string
+	URL *recording.StreamURL
 	// Untried says that the server has never taken this stream. Some look at its first seconds before they refuse its key.
 	Untried bool
 	// Segment takes it in MPEG-TS pieces that each play by themselves, with the times that they span.
@@ -157,7 +158,7 @@ func (p *Programme) Tick(state capture.State) error {
 	p.heard = state.Heard
 	p.advance(earlier(p.heard, p.Clock().Add(-delay)), false)
 	if p.ctx.Err() == nil && p.heard.Sub(p.start)-lengthOf(int(p.fed.Load())) > maxLag {
-		if p.URL != "" { // Nobody wants a stream that late.
+		if p.URL != nil { // Nobody wants a stream that late.
 			p.cancel(ErrBehind)
 		}
 		return ErrBehind
@@ -218,7 +219,7 @@ func (p *Programme) encodeAll() error {
 		if p.cut.Load() > first {
 			failures = 1
 		}
-		if err == nil || p.URL != "" || p.ctx.Err() != nil || failures == encoderTries {
+		if err == nil || p.URL != nil || p.ctx.Err() != nil || failures == encoderTries {
 			return err
 		}
 		slog.Warn("replacing a recording's encoder", "error", err)
@@ -249,7 +250,7 @@ func (p *Programme) feed(ctx context.Context, e *encoder, input *os.File, source
 		if !goesOn {
 			return cmp.Or(ctx.Err(), e.end(input))
 		}
-		if p.URL != "" {
+		if p.URL != nil {
 			source.forget(frame + 1)
 		}
 		if err := e.write(input, source.play(frame, at)); err != nil {

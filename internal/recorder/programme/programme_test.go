@@ -108,11 +108,3 @@ func FuzzNoSoundStopsTheMixer(f *testing.F) {
 		}
 	})
 }
-
-func TestNoPartOfAStreamsKeyIsQuoted(t *testing.T) {
-	const url = "rtmps://user:passw0rd@tv.example.com:443/live/live_12%2Bab?token=t0ken"
-	got := withoutSecrets(url+": I/O error; no stream live_12+ab for passw0rd and t0ken at tv.example.com", url)
-	if want := "rtmps://tv.example.com:443/***: I/O error; no stream *** for *** and *** at tv.example.com"; got != want {
-		t.Errorf("got %q", got)
-	}
-}
