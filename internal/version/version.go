@@ -60,4 +60,8 @@ const (
 	RenewedKeys = 7
 	// ScalableTracks lets one stream of VP9 carry all of a track's layers.
 	ScalableTracks = 7
+	// RunningTotals has tallies carry a session's whole count of bytes, and claims say when the last owner ran.
+	RunningTotals = 7
+	// ReservedBytes has an invitation hold space in the room's state.
+	ReservedBytes = 7
 )

@@ -405,8 +405,10 @@ type HandoffState struct {
 	Demands map[uint32]uint32 `protobuf:"bytes,4,rep,name=demands,proto3" json:"demands,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Packets that are too old for layers, and that a viewer's pacer still holds.
 	Backlogs []*LayerState `protobuf:"bytes,5,rep,name=backlogs,proto3" json:"backlogs,omitempty"`
-	// What the old owner has measured and not logged.
+	// What the old owner has measured and not proposed. Only in version 6.
 	Tallies []*logpb.Tally `protobuf:"bytes,410,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	// All that has been measured of each session, logged or not.
+	Totals []*logpb.Tally `protobuf:"bytes,860,rep,name=totals,proto3" json:"totals,omitempty"`
 	// Those of clients that cannot begin another. From version 6.
 	Handshakes    []*Handshake `protobuf:"bytes,200,rep,name=handshakes,proto3" json:"handshakes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -481,6 +483,13 @@ func (x *HandoffState) GetBacklogs() []*LayerState {
 func (x *HandoffState) GetTallies() []*logpb.Tally {
 	if x != nil {
 		return x.Tallies
+	}
+	return nil
+}
+
+func (x *HandoffState) GetTotals() []*logpb.Tally {
+	if x != nil {
+		return x.Totals
 	}
 	return nil
 }
@@ -1757,14 +1766,15 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\tdatagrams\x18\x01 \x03(\v2\x19.lantern.cluster.DatagramR\tdatagrams\"@\n" +
 	"\bDatagram\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xc5\x03\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xf2\x03\n" +
 	"\fHandoffState\x126\n" +
 	"\amembers\x18\x01 \x03(\v2\x1c.lantern.cluster.MemberStateR\amembers\x123\n" +
 	"\x06layers\x18\x02 \x03(\v2\x1b.lantern.cluster.LayerStateR\x06layers\x12!\n" +
 	"\ftalker_slots\x18\x03 \x03(\rR\vtalkerSlots\x12D\n" +
 	"\ademands\x18\x04 \x03(\v2*.lantern.cluster.HandoffState.DemandsEntryR\ademands\x127\n" +
 	"\bbacklogs\x18\x05 \x03(\v2\x1b.lantern.cluster.LayerStateR\bbacklogs\x12-\n" +
-	"\atallies\x18\x9a\x03 \x03(\v2\x12.lantern.log.TallyR\atallies\x12;\n" +
+	"\atallies\x18\x9a\x03 \x03(\v2\x12.lantern.log.TallyR\atallies\x12+\n" +
+	"\x06totals\x18\xdc\x06 \x03(\v2\x12.lantern.log.TallyR\x06totals\x12;\n" +
 	"\n" +
 	"handshakes\x18\xc8\x01 \x03(\v2\x1a.lantern.cluster.HandshakeR\n" +
 	"handshakes\x1a:\n" +
@@ -1945,22 +1955,23 @@ var file_clusterpb_handoff_proto_depIdxs = []int32{
 	18, // 9: lantern.cluster.HandoffState.demands:type_name -> lantern.cluster.HandoffState.DemandsEntry
 	15, // 10: lantern.cluster.HandoffState.backlogs:type_name -> lantern.cluster.LayerState
 	20, // 11: lantern.cluster.HandoffState.tallies:type_name -> lantern.log.Tally
-	6,  // 12: lantern.cluster.HandoffState.handshakes:type_name -> lantern.cluster.Handshake
-	9,  // 13: lantern.cluster.MemberState.slots:type_name -> lantern.cluster.SlotState
-	14, // 14: lantern.cluster.MemberState.inbound:type_name -> lantern.cluster.InboundState
-	8,  // 15: lantern.cluster.MemberState.fresh_ssrcs:type_name -> lantern.cluster.SsrcRange
-	11, // 16: lantern.cluster.SlotState.indexes:type_name -> lantern.cluster.IndexState
-	13, // 17: lantern.cluster.SlotState.segments:type_name -> lantern.cluster.Segment
-	10, // 18: lantern.cluster.SlotState.allowed:type_name -> lantern.cluster.Quality
-	12, // 19: lantern.cluster.InboundState.window:type_name -> lantern.cluster.Window
-	17, // 20: lantern.cluster.LayerState.packets:type_name -> lantern.cluster.CachedPacket
-	16, // 21: lantern.cluster.LayerState.timeline:type_name -> lantern.cluster.Timeline
-	21, // 22: lantern.cluster.LayerState.codec:type_name -> lantern.signal.Codec
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	20, // 12: lantern.cluster.HandoffState.totals:type_name -> lantern.log.Tally
+	6,  // 13: lantern.cluster.HandoffState.handshakes:type_name -> lantern.cluster.Handshake
+	9,  // 14: lantern.cluster.MemberState.slots:type_name -> lantern.cluster.SlotState
+	14, // 15: lantern.cluster.MemberState.inbound:type_name -> lantern.cluster.InboundState
+	8,  // 16: lantern.cluster.MemberState.fresh_ssrcs:type_name -> lantern.cluster.SsrcRange
+	11, // 17: lantern.cluster.SlotState.indexes:type_name -> lantern.cluster.IndexState
+	13, // 18: lantern.cluster.SlotState.segments:type_name -> lantern.cluster.Segment
+	10, // 19: lantern.cluster.SlotState.allowed:type_name -> lantern.cluster.Quality
+	12, // 20: lantern.cluster.InboundState.window:type_name -> lantern.cluster.Window
+	17, // 21: lantern.cluster.LayerState.packets:type_name -> lantern.cluster.CachedPacket
+	16, // 22: lantern.cluster.LayerState.timeline:type_name -> lantern.cluster.Timeline
+	21, // 23: lantern.cluster.LayerState.codec:type_name -> lantern.signal.Codec
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_handoff_proto_init() }

@@ -2325,8 +2325,10 @@ type Invite_Mover struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Participant uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
 	Identity    string                 `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
-	// Only those that bear on a seat.
-	Grants        *signalpb.Grants `protobuf:"bytes,3,opt,name=grants,proto3" json:"grants,omitempty"`
+	// Only those that bear on a seat. They count only without the next, which a worker of version 6 leaves out.
+	Grants *signalpb.Grants `protobuf:"bytes,3,opt,name=grants,proto3" json:"grants,omitempty"`
+	// What she would arrive with.
+	TransferToken *logpb.TransferToken `protobuf:"bytes,860,opt,name=transfer_token,json=transferToken,proto3" json:"transfer_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2382,6 +2384,13 @@ func (x *Invite_Mover) GetGrants() *signalpb.Grants {
 	return nil
 }
 
+func (x *Invite_Mover) GetTransferToken() *logpb.TransferToken {
+	if x != nil {
+		return x.TransferToken
+	}
+	return nil
+}
+
 var File_clusterpb_worker_proto protoreflect.FileDescriptor
 
 const file_clusterpb_worker_proto_rawDesc = "" +
@@ -2429,17 +2438,18 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\fsubscription\x18\r \x01(\x04R\fsubscription\x128\n" +
 	"\tevictions\x18Z \x01(\v2\x1a.lantern.cluster.EvictionsR\tevictions\x120\n" +
 	"\x06invite\x18\xbd\x05 \x01(\v2\x17.lantern.cluster.InviteR\x06inviteB\x06\n" +
-	"\x04kindJ\x04\b\f\x10\rJ\x04\b[\x10\\J\x06\b\xb6\x01\x10\xb7\x01\"\x9d\x02\n" +
+	"\x04kindJ\x04\b\f\x10\rJ\x04\b[\x10\\J\x06\b\xb6\x01\x10\xb7\x01\"\xe2\x02\n" +
 	"\x06Invite\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12&\n" +
 	"\x0ffrom_meeting_id\x18\x03 \x01(\x04R\rfromMeetingId\x12\x19\n" +
 	"\basked_us\x18\x04 \x01(\x03R\aaskedUs\x125\n" +
-	"\x06people\x18\x05 \x03(\v2\x1d.lantern.cluster.Invite.MoverR\x06people\x1au\n" +
+	"\x06people\x18\x05 \x03(\v2\x1d.lantern.cluster.Invite.MoverR\x06people\x1a\xb9\x01\n" +
 	"\x05Mover\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x1a\n" +
 	"\bidentity\x18\x02 \x01(\tR\bidentity\x12.\n" +
-	"\x06grants\x18\x03 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\"\x8b\x01\n" +
+	"\x06grants\x18\x03 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x12B\n" +
+	"\x0etransfer_token\x18\xdc\x06 \x01(\v2\x1a.lantern.log.TransferTokenR\rtransferToken\"\x8b\x01\n" +
 	"\aInvited\x12\x19\n" +
 	"\basked_us\x18\x01 \x01(\x03R\aaskedUs\x12\x1a\n" +
 	"\baccepted\x18\x02 \x03(\rR\baccepted\x12\x18\n" +
@@ -2704,11 +2714,12 @@ var file_clusterpb_worker_proto_depIdxs = []int32{
 	47, // 51: lantern.cluster.RestoreLog.saved:type_name -> lantern.log.Saved
 	48, // 52: lantern.cluster.RestoreLog.removals:type_name -> lantern.log.Removal
 	37, // 53: lantern.cluster.Invite.Mover.grants:type_name -> lantern.signal.Grants
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	29, // 54: lantern.cluster.Invite.Mover.transfer_token:type_name -> lantern.log.TransferToken
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_worker_proto_init() }

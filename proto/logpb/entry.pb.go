@@ -1067,8 +1067,10 @@ type Invitation struct {
 	// On this room's clock. Unset in an Entry.
 	InvitedUs int64 `protobuf:"varint,5,opt,name=invited_us,json=invitedUs,proto3" json:"invited_us,omitempty"`
 	// It holds a seat for her.
-	Seat          bool            `protobuf:"varint,6,opt,name=seat,proto3" json:"seat,omitempty"`
-	Fate          Invitation_Fate `protobuf:"varint,7,opt,name=fate,proto3,enum=lantern.log.Invitation_Fate" json:"fate,omitempty"`
+	Seat bool            `protobuf:"varint,6,opt,name=seat,proto3" json:"seat,omitempty"`
+	Fate Invitation_Fate `protobuf:"varint,7,opt,name=fate,proto3,enum=lantern.log.Invitation_Fate" json:"fate,omitempty"`
+	// It holds so many bytes of the room's state for her, and a place among its participants, for as long as it would hold a seat. From version 7.
+	Bytes         uint32 `protobuf:"varint,860,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1150,6 +1152,13 @@ func (x *Invitation) GetFate() Invitation_Fate {
 		return x.Fate
 	}
 	return Invitation_FATE_OPEN
+}
+
+func (x *Invitation) GetBytes() uint32 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
 }
 
 type Invitations struct {
@@ -1454,7 +1463,7 @@ type Usage struct {
 	// In bytes a second, at to_ms.
 	UplinkRate   uint64 `protobuf:"varint,6,opt,name=uplink_rate,json=uplinkRate,proto3" json:"uplink_rate,omitempty"`
 	DownlinkRate uint64 `protobuf:"varint,7,opt,name=downlink_rate,json=downlinkRate,proto3" json:"downlink_rate,omitempty"`
-	// It covers the whole session, and takes the place of all earlier counts and estimates.
+	// It is the session's running total, and takes the place of all earlier counts and estimates. From version 7.
 	Replaces      bool `protobuf:"varint,8,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3949,7 +3958,7 @@ type State struct {
 	// How many people are announced for the meeting.
 	ExpectedSize uint32 `protobuf:"varint,521,opt,name=expected_size,json=expectedSize,proto3" json:"expected_size,omitempty"`
 	// The summaries of everybody's sessions, as they were when an owner handed this state back to a store that had lost it.
-	// They are kept only if the next claim begins an era, until the end that follows it. From version 6.
+	// They are kept only if the next claim begins an era, until the end that follows it. From version 7.
 	LastSummaries []*signalpb.Summary `protobuf:"bytes,710,rep,name=last_summaries,json=lastSummaries,proto3" json:"last_summaries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5369,7 +5378,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x128\n" +
 	"\x0etransfer_token\x18\x02 \x01(\v2\x1a.lantern.log.TransferTokenR\x04pass\x12\x19\n" +
-	"\buntil_us\x18\x03 \x01(\x03R\auntilUsJ\x04\b\x04\x10\x05\"\xae\x02\n" +
+	"\buntil_us\x18\x03 \x01(\x03R\auntilUsJ\x04\b\x04\x10\x05\"\xc5\x02\n" +
 	"\n" +
 	"Invitation\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x16\n" +
@@ -5379,7 +5388,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"invited_us\x18\x05 \x01(\x03R\tinvitedUs\x12\x12\n" +
 	"\x04seat\x18\x06 \x01(\bR\x04seat\x120\n" +
-	"\x04fate\x18\a \x01(\x0e2\x1c.lantern.log.Invitation.FateR\x04fate\"J\n" +
+	"\x04fate\x18\a \x01(\x0e2\x1c.lantern.log.Invitation.FateR\x04fate\x12\x15\n" +
+	"\x05bytes\x18\xdc\x06 \x01(\rR\x05bytes\"J\n" +
 	"\x04Fate\x12\r\n" +
 	"\tFATE_OPEN\x10\x00\x12\r\n" +
 	"\tFATE_USED\x10\x01\x12\x12\n" +

@@ -157,6 +157,9 @@ type Claim struct {
 	SilenceUs uint64 `protobuf:"varint,150,opt,name=silence_us,json=silenceUs,proto3" json:"silence_us,omitempty"`
 	// If that owner was not heard after an outage, in which it may have died: how long before time_us the outage began.
 	OutageUs uint64 `protobuf:"varint,700,opt,name=outage_us,json=outageUs,proto3" json:"outage_us,omitempty"`
+	// Until when the previous owner is taken to have run, on the shard's clock. Bills are estimated up to it.
+	// Unset after a drain, and if a new era finds the room on a disk. From version 7.
+	LastRanUs int64 `protobuf:"varint,860,opt,name=last_ran_us,json=lastRanUs,proto3" json:"last_ran_us,omitempty"`
 	// May be set for a new room: its log begins with no meeting, as if one had ended. From version 4.
 	NoMeeting bool `protobuf:"varint,110,opt,name=no_meeting,json=noMeeting,proto3" json:"no_meeting,omitempty"`
 	// With no_meeting: somebody has asked for a meeting, and the fleet has space for it.
@@ -260,6 +263,13 @@ func (x *Claim) GetSilenceUs() uint64 {
 func (x *Claim) GetOutageUs() uint64 {
 	if x != nil {
 		return x.OutageUs
+	}
+	return 0
+}
+
+func (x *Claim) GetLastRanUs() int64 {
+	if x != nil {
+		return x.LastRanUs
 	}
 	return 0
 }
@@ -751,7 +761,7 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\x12logpb/record.proto\x12\vlantern.log\"H\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12(\n" +
-	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\xf1\x04\n" +
+	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\x92\x05\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.lantern.log.Claim.CauseR\x05cause\x12)\n" +
@@ -762,7 +772,8 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\acrashes\x18\a \x01(\v2\x14.lantern.log.CrashesR\acrashes\x12\x1e\n" +
 	"\n" +
 	"silence_us\x18\x96\x01 \x01(\x04R\tsilenceUs\x12\x1c\n" +
-	"\toutage_us\x18\xbc\x05 \x01(\x04R\boutageUs\x12\x1d\n" +
+	"\toutage_us\x18\xbc\x05 \x01(\x04R\boutageUs\x12\x1f\n" +
+	"\vlast_ran_us\x18\xdc\x06 \x01(\x03R\tlastRanUs\x12\x1d\n" +
 	"\n" +
 	"no_meeting\x18n \x01(\bR\tnoMeeting\x12\x1a\n" +
 	"\badmitted\x18o \x01(\bR\badmitted\x12\x18\n" +
