@@ -13,7 +13,8 @@ func TestAHeadersBytes(t *testing.T) {
 		time = "\x80\x80\x80\x80\x01"
 		ones = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"
 		// versioned has the format, the cluster version, and no seal or list.
-		versioned = "\x05\x05\x00\x00\x00\x00"
+		versioned = "\x05\x06\x00\x00\x00\x00"
+		version5  = "\x05\x05\x00\x00\x00\x00"
 		version4  = "\x05\x04\x00\x00\x00\x00"
 		noReserve = "\x00\x00"
 		start     = "\x01" + "\x02" + time + "\x03" + "\x04"
@@ -31,8 +32,8 @@ func TestAHeadersBytes(t *testing.T) {
 		"a fresh refusal": {plain(func(h *Header) { h.Refused = now }), start + "\x85\x80\x80\x80\x10" + "\x00"},
 		"a notice":        {plain(func(h *Header) { h.NoticeOwed = true }), start + "\x85\x80\x80\x80\x80\x80\x80\x80\x10" + "\x00"},
 	} {
-		for version, stored := range map[uint32]string{4: version4 + c.stored, 5: versioned + c.stored + noReserve} {
-			c.version, c.Reserve = version, map[uint32]Reserve{5: {CrowdedUntil: now}}[version]
+		for version, stored := range map[uint32]string{4: version4 + c.stored, 5: version5 + c.stored + noReserve, 6: versioned + c.stored + noReserve} {
+			c.version, c.Reserve = version, map[uint32]Reserve{5: {CrowdedUntil: now}, 6: {CrowdedUntil: now}}[version]
 			r := &reader{data: []byte(stored)}
 			if got, _, err := readHeader(r); err != nil || r.left() > 0 || !reflect.DeepEqual(got, c.Header) {
 				t.Errorf("%s of version %d is read as %+v: %v", name, version, got, err)

@@ -34,9 +34,10 @@ func TestOlderServersAreRefusedByNameAsEarlyAsTheyCanBeToldApart(t *testing.T) {
 		{&clusterpb.Hello{Gateway: "g1/ABCDEFGH"}, "gateway g1", version.Previous},
 		{&clusterpb.Hello{Node: "s2"}, "store node s2", version.Previous},
 		{&clusterpb.Hello{Worker: worker, Version: 4}, "worker w1", version.Previous},
-		{&clusterpb.Hello{Worker: worker, Version: 5}, "worker w1", version.Current},
-		{&clusterpb.Hello{Gateway: "g1/ABCDEFGH", Version: 5}, "gateway g1", version.Current},
-		{&clusterpb.Hello{Node: "s2", Version: 5}, "store node s2", version.Current},
+		{&clusterpb.Hello{Worker: worker, Version: 5}, "worker w1", version.Previous},
+		{&clusterpb.Hello{Worker: worker, Version: 6}, "worker w1", version.Current},
+		{&clusterpb.Hello{Gateway: "g1/ABCDEFGH", Version: 6}, "gateway g1", version.Current},
+		{&clusterpb.Hello{Node: "s2", Version: 6}, "store node s2", version.Current},
 		{&clusterpb.Hello{Worker: worker, Version: version.Current}, "worker w1", version.Current + 1},
 	} {
 		for _, committed := range []uint32{version.Previous, version.Current} {

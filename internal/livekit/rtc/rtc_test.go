@@ -389,6 +389,8 @@ func TestAStoppingGatewayLetsAHandshakeEnd(t *testing.T) {
 func TestAnEvictionWaitsForThePacketInHandButNotForEver(t *testing.T) {
 	for _, commits := range []bool{true, false} {
 		onBench(t, func(b *bench) {
+			b.roomSays(`feed{events{left{participant:1}}}`)
+			b.negotiator.awaited = 0 // An open offer would hold it up too.
 			b.sends("x")
 			b.evict()
 			b.pass(balancerWait + emptyWait/4)
@@ -402,7 +404,7 @@ func TestAnEvictionWaitsForThePacketInHandButNotForEver(t *testing.T) {
 			}
 			b.pass(emptyWait / 2)
 			if b.eviction.asked.IsZero() {
-				t.Errorf("the client is still kept (its packet commits: %v)", commits)
+t.Errorf("the client is still kept (its packet commits: %v)", commits)
 			}
 		})
 	}
