@@ -9,12 +9,12 @@ import (
 	"time"
 )
 
-// recordedTimes only orders the queue and splits slow tests from quick ones. A stale line costs time, and never a test.
+// recordedTimes orders the queue, and names the quick tests, which may share cores.
 //
 //go:embed times.txt
 var recordedTimes string
 
-// times has how long each job, and each slow test, took.
+// times has how long each job and each test took.
 type times map[string]time.Duration
 
 func parseTimes(text string) times {
