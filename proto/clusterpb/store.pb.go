@@ -1598,7 +1598,9 @@ type Hello struct {
 	// Set by workers only: where clients send them media.
 	MediaAddresses []string `protobuf:"bytes,42,rep,name=media_addresses,json=mediaAddresses,proto3" json:"media_addresses,omitempty"`
 	// A worker's or gateway's cell, from 1. With 0 it serves every shard alike.
-	Cell          uint32 `protobuf:"varint,44,opt,name=cell,proto3" json:"cell,omitempty"`
+	Cell uint32 `protobuf:"varint,44,opt,name=cell,proto3" json:"cell,omitempty"`
+	// The lineage of the last leader that served the sender, or 0. A node runs in no earlier one.
+	ServedLineage uint64 `protobuf:"varint,800,opt,name=served_lineage,json=servedLineage,proto3" json:"served_lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1741,6 +1743,13 @@ func (x *Hello) GetMediaAddresses() []string {
 func (x *Hello) GetCell() uint32 {
 	if x != nil {
 		return x.Cell
+	}
+	return 0
+}
+
+func (x *Hello) GetServedLineage() uint64 {
+	if x != nil {
+		return x.ServedLineage
 	}
 	return 0
 }
@@ -4678,7 +4687,9 @@ type Shard struct {
 	// The ids of its cordons. Only an Inspect has them.
 	Cordons []uint64 `protobuf:"fixed64,180,rep,packed,name=cordons,proto3" json:"cordons,omitempty"`
 	// Names the workers and gateways that are not ready for the list's pending shards.
-	Unready       []string `protobuf:"bytes,200,rep,name=unready,proto3" json:"unready,omitempty"`
+	Unready []string `protobuf:"bytes,200,rep,name=unready,proto3" json:"unready,omitempty"`
+	// The list that workers and gateways have lately offered to a shard which has none, and which it could not take.
+	OfferedList   *logpb.ShardList `protobuf:"bytes,800,opt,name=offered_list,json=offeredList,proto3" json:"offered_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4835,6 +4846,13 @@ func (x *Shard) GetCordons() []uint64 {
 func (x *Shard) GetUnready() []string {
 	if x != nil {
 		return x.Unready
+	}
+	return nil
+}
+
+func (x *Shard) GetOfferedList() *logpb.ShardList {
+	if x != nil {
+		return x.OfferedList
 	}
 	return nil
 }
@@ -5214,7 +5232,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	" \x01(\x06R\x05store\";\n" +
 	"\vNodeAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xd1\x03\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xf9\x03\n" +
 	"\x05Hello\x12+\n" +
 	"\x06worker\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x06worker\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x14\n" +
@@ -5231,7 +5249,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05store\x18( \x01(\x06R\x05store\x12!\n" +
 	"\flist_version\x18) \x01(\x04R\vlistVersion\x12'\n" +
 	"\x0fmedia_addresses\x18* \x03(\tR\x0emediaAddresses\x12\x12\n" +
-	"\x04cell\x18, \x01(\rR\x04cellJ\x04\b\n" +
+	"\x04cell\x18, \x01(\rR\x04cell\x12&\n" +
+	"\x0eserved_lineage\x18\xa0\x06 \x01(\x04R\rservedLineageJ\x04\b\n" +
 	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b+\x10,\"\x9e\x03\n" +
 	"\x0fLeaderHeartbeat\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
@@ -5480,7 +5499,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\rR\x04size\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xf2\x04\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xae\x05\n" +
 	"\x05Shard\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
@@ -5500,7 +5519,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\tvacancies\x18\xa0\x01 \x03(\tR\tvacancies\x12G\n" +
 	"\x0fagent_vacancies\x18\xa1\x01 \x03(\v2\x1d.lantern.cluster.AgentVacancyR\x0eagentVacancies\x12\x19\n" +
 	"\acordons\x18\xb4\x01 \x03(\x06R\acordons\x12\x19\n" +
-	"\aunready\x18\xc8\x01 \x03(\tR\aunready\"\xed\x02\n" +
+	"\aunready\x18\xc8\x01 \x03(\tR\aunready\x12:\n" +
+	"\foffered_list\x18\xa0\x06 \x01(\v2\x16.lantern.log.ShardListR\vofferedList\"\xed\x02\n" +
 	"\fWorkerStatus\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x16.lantern.cluster.HelloR\x05hello\x128\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1a.lantern.cluster.HeartbeatR\theartbeat\x12\x16\n" +
@@ -5706,14 +5726,15 @@ var file_clusterpb_store_proto_depIdxs = []int32{
 	62, // 87: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
 	47, // 88: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
 	58, // 89: lantern.cluster.Shard.agent_vacancies:type_name -> lantern.cluster.AgentVacancy
-	10, // 90: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	53, // 91: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	69, // 92: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	93, // [93:93] is the sub-list for method output_type
-	93, // [93:93] is the sub-list for method input_type
-	93, // [93:93] is the sub-list for extension type_name
-	93, // [93:93] is the sub-list for extension extendee
-	0,  // [0:93] is the sub-list for field type_name
+	62, // 90: lantern.cluster.Shard.offered_list:type_name -> lantern.log.ShardList
+	10, // 91: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	53, // 92: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	69, // 93: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	94, // [94:94] is the sub-list for method output_type
+	94, // [94:94] is the sub-list for method input_type
+	94, // [94:94] is the sub-list for extension type_name
+	94, // [94:94] is the sub-list for extension extendee
+	0,  // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
