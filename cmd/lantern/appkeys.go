@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 
 	"github.com/lanternwork/lantern/internal/credentials"
 )
@@ -17,6 +18,7 @@ func (c *addKeyCommand) Run() error {
 		return err
 	}
 	fmt.Printf("Key:     %s\nSecret:  %s\nRooms:   %s\nCopy the gateway folder to its machines.\n", key.ID, key.Secret, c.Rooms)
+	nameBadLines(c.Dir)
 	return nil
 }
 
@@ -30,5 +32,16 @@ func (c *removeKeyCommand) Run() error {
 		return err
 	}
 	fmt.Println("Removed. Copy the gateway folder to its machines. Calls in progress go on.")
+	nameBadLines(c.Dir)
 	return nil
+}
+
+func nameBadLines(dir string) {
+	bad, err := credentials.BadLines(dir)
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "Gateways cannot use all of this folder:", err)
+	}
+	for _, line := range bad {
+		fmt.Fprintln(os.Stderr, "Gateways leave out this line:", line)
+	}
 }

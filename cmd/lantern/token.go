@@ -3,7 +3,9 @@ package main
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
@@ -80,10 +82,16 @@ func signingKey(dir string) (token.Key, error) {
 
 // keyFile checks a flag's file of token keys. The function that it returns reads the first afresh, since keys are rotated.
 func keyFile(flag, path string) (func() (token.Key, error), error) {
+	var complained sync.Map
 	read := func() (token.Key, error) {
-		keys, err := credentials.ReadTokenKeys(path)
+		keys, bad, err := credentials.ReadTokenKeys(path)
 		if err != nil {
 			return token.Key{}, fmt.Errorf("%s: %w", flag, err)
+		}
+		for _, line := range bad {
+			if _, known := complained.LoadOrStore(line.Error(), true); !known {
+				slog.Error("a line of a file of keys is left out", "flag", flag, "err", line)
+			}
 		}
 		return keys[0], nil
 	}

@@ -204,6 +204,13 @@ groups:
         annotations:
           summary: The {{ $labels.role }} certificate expires within 60 days.
 
+      - alert: LanternCredentialsHaveProblems
+        expr: lantern_credentials_problems > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use a file of its credentials, or a line in one."
+
   # Each kind of overload. Calls in progress go on through all of them.
   - name: lantern-overload
     rules:

@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,7 +15,7 @@ import (
 	"github.com/lanternwork/lantern/token"
 )
 
-// appKeysFile is optional, and only gateways have it. Its keys verify tokens, sign none, and are left alone by rotations.
+// appKeysFile is optional, and only gateways have it. Rotations leave its keys alone.
 const appKeysFile = "app.keys"
 
 const appKeysHeading = "# Each line is a key's name, its secret, and the rooms that it is for: a prefix and then *.\n"
@@ -22,31 +23,22 @@ const appKeysHeading = "# Each line is a key's name, its secret, and the rooms t
 // VerifyingKeys returns a gateway's token keys, of which the first signs, and then its apps' keys. The caller must not change them.
 func (s *Set) VerifyingKeys() []token.Key { return s.current().verifying }
 
-// readAppKeys returns the cluster's own keys, followed by those in a folder's file.
-func readAppKeys(dir string, own ring) ([]token.Key, error) {
+// readAppKeys leaves out the bad lines of a folder's file, and those that have the name of one of the cluster's own keys.
+func readAppKeys(dir string, own ring) (keys []token.Key, bad []error, err error) {
 	path := filepath.Join(dir, appKeysFile)
 	text, err := readOptional(path)
-	if err != nil {
-		return nil, err
-	}
-	keys, names := own.tokenKeys(), map[string]bool{}
-	for _, k := range keys {
-		names[k.ID] = true
-	}
-	for i, line := range strings.Split(text, "\n") {
-		if nameOn(line) == "" {
-			continue
+	bad = takeLines(path, text, func(words []string) error {
+		key, err := parseAppKey(words)
+		switch {
+		case err != nil:
+			return err
+		case own.index(key.ID) >= 0:
+			return fmt.Errorf("the name %s is used twice, here and in %s", key.ID, tokenFile)
 		}
-		key, err := parseAppKey(line)
-		if err == nil && names[key.ID] {
-			err = fmt.Errorf("the name %s is used twice, here or in %s", key.ID, tokenFile)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%s:%d: %w", path, i+1, err)
-		}
-		keys, names[key.ID] = append(keys, key), true
-	}
-	return keys, nil
+		keys = append(keys, key)
+		return nil
+	})
+	return keys, bad, err
 }
 
 func readOptional(path string) (string, error) {
@@ -57,17 +49,8 @@ func readOptional(path string) (string, error) {
 	return string(text), err
 }
 
-// nameOn returns the name of a line's key, or "" if the line is empty or a comment.
-func nameOn(line string) string {
-	if fields := strings.Fields(line); len(fields) > 0 && !strings.HasPrefix(fields[0], "#") {
-		return fields[0]
-	}
-	return ""
-}
-
 // parseAppKey needs the star, so that a line which was cut short opens no more rooms than the whole one.
-func parseAppKey(line string) (token.Key, error) {
-	fields := strings.Fields(line)
+func parseAppKey(fields []string) (token.Key, error) {
 	if len(fields) != 3 || len(fields[1]) < token.MinSecret {
 		return token.Key{}, fmt.Errorf("want a name, a secret of at least %d characters, and rooms such as acme/* or *, with spaces between them", token.MinSecret)
 	}
@@ -95,7 +78,7 @@ func AddAppKey(dir, rooms string) (token.Key, error) {
 	if err != nil {
 		return token.Key{}, fmt.Errorf("want the folder from `lantern credentials init`: %w", err)
 	}
-	for _, other := range held.verifying {
+	for _, other := range held.apps {
 		if overlap(prefix, other.RoomPrefix) {
 			return token.Key{}, fmt.Errorf("%s would share some rooms with %s*, which the key %s has: end each prefix with a separator, as in acme/*", rooms, other.RoomPrefix, other.ID)
 		}
@@ -119,16 +102,40 @@ func overlap(a, b string) bool {
 }
 
 // RemoveAppKey deletes a key from the gateways' folder under dir, and keeps the file's other lines as they are.
+// It fails afterwards if another line has the same secret, whose holder then still has a key.
 func RemoveAppKey(dir, name string) error {
-	path := filepath.Join(dir, string(Gateway), appKeysFile)
+	folder := filepath.Join(dir, string(Gateway))
+	path := filepath.Join(folder, appKeysFile)
 	text, err := readText(path)
 	if err != nil {
 		return err
 	}
-	lines := strings.SplitAfter(string(text), "\n")
-	kept := slices.DeleteFunc(slices.Clone(lines), func(line string) bool { return name != "" && nameOn(line) == name })
-	if len(kept) == len(lines) {
+	var kept, removed []string
+	for _, line := range lineEnd.Split(string(text), -1) {
+		if words := wordsOn(line); len(words) > 0 && words[0] == name {
+			removed = append(removed, words...)
+		} else {
+			kept = append(kept, line)
+		}
+	}
+	if removed == nil {
 		return fmt.Errorf("%s has no key named %q", path, name)
 	}
-	return disk.Replace(path, []byte(strings.Join(kept, "")))
+	if err := disk.Replace(path, []byte(strings.Join(kept, cmp.Or(lineEnd.FindString(string(text)), "\n")))); err != nil {
+		return err
+	}
+	left, _, err := readAppKeys(folder, nil)
+	if i := slices.IndexFunc(left, func(k token.Key) bool { return slices.Contains(removed, string(k.Secret)) }); i >= 0 {
+		return fmt.Errorf("%s is removed, but its secret still works under the name %s: remove that too", name, left[i].ID)
+	}
+	return err
+}
+
+// BadLines returns what is wrong with each line of a key that gateways will leave out, in their folder under dir.
+func BadLines(dir string) ([]error, error) {
+	held, err := readAnyAge(filepath.Join(dir, string(Gateway)))
+	if err != nil {
+		return nil, err
+	}
+	return held.problems, nil
 }

@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -38,21 +39,26 @@ func TestAnAppsKeyOutlastsRotationsUntilItIsRemoved(t *testing.T) {
 	}
 }
 
-func TestAFileOfAppKeysIsReadAsTypedOrRefusedByLine(t *testing.T) {
+func TestAFileOfAppKeysIsReadAsTypedOrNamedByLine(t *testing.T) {
 	dir, secret := newCluster(t), strings.Repeat("s", token.MinSecret)
 	folder := filepath.Join(dir, string(Gateway))
 	own := frozen(t, dir, Gateway).TokenKeys()[0].ID
 	for text, want := range map[string]string{
 		"\uFEFF# Ours\r\n\r\n  APIbroughtAlong\t" + secret + "  Übung/* \r\n": "",
+		"# Ours\rAPIbroughtAlong " + secret + " Übung/* # For the course\r":   "",
+		"# Ours\n\uFEFFAPIbroughtAlong " + secret + " Übung/*":                "",
+		"APIbroughtAlong: " + secret + " *":                                   "colon",
+		"\xff\xfeA\x00P\x00":                                                  "UTF-16",
 		"# Cut short\nAPIbroughtAlong " + secret + " Üb":                      "app.keys:2: the rooms",
 		"APIbroughtAlong " + secret:                                           "app.keys:1: want a name",
 		"APIbroughtAlong short *":                                             "at least 32",
 		own + " " + secret + " *":                                             "used twice",
 	} {
 		must(t, os.WriteFile(filepath.Join(folder, appKeysFile), []byte(text), 0o600))
-		switch set, err := Load(folder); {
+		set := frozen(t, dir, Gateway)
+		switch err := errors.Join(set.current().problems...); {
 		case want != "":
-			if err == nil || !strings.Contains(err.Error(), want) {
+			if err == nil || !strings.Contains(err.Error(), want) || len(set.VerifyingKeys()) != 1 {
 				t.Errorf("%q gets %v, want %q", text, err, want)
 			}
 		case err != nil:
@@ -61,4 +67,13 @@ func TestAFileOfAppKeysIsReadAsTypedOrRefusedByLine(t *testing.T) {
 			t.Errorf("%q is read as %q", text, set.VerifyingKeys())
 		}
 	}
+}
+
+func TestRemovingAKeyNamesAnotherWithItsSecret(t *testing.T) {
+	dir, secret := newCluster(t), strings.Repeat("s", token.MinSecret)
+	must(t, os.WriteFile(filepath.Join(dir, string(Gateway), appKeysFile), []byte("old "+secret+" *\ncopy "+secret+" *\n"), 0o600))
+	if err := RemoveAppKey(dir, "old"); err == nil || !strings.Contains(err.Error(), "under the name copy") {
+		t.Errorf("got %v", err)
+	}
+	must(t, RemoveAppKey(dir, "copy"))
 }

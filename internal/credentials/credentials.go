@@ -4,9 +4,6 @@ package credentials
 
 import (
 	"bytes"
-	"crypto/cipher"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,7 +15,6 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/disk"
-	"github.com/lanternwork/lantern/token"
 )
 
 // Role is what a certificate entitles its holder to be.
@@ -55,22 +51,6 @@ type Set struct {
 	held    *contents
 	text    []byte // What held was parsed from, or nil. Parsing checks signatures, which is most of a reading's cost.
 	checked time.Time
-	failure string // The last failure to reload, so that it is logged once.
-}
-
-// contents is one reading of a folder. What it has read never changes.
-type contents struct {
-	role     Role
-	identity tls.Certificate
-	trusted  *x509.CertPool
-	sealing  ring
-	tokens   ring
-	// verifying is set for a gateway.
-	verifying []token.Key
-	// ciphers has one for each sealing key.
-	ciphers []cipher.AEAD
-	// verified has the encoded certificates that trusted has accepted, as keys.
-	verified sync.Map
 }
 
 // Load reads one role's folder.
@@ -83,7 +63,8 @@ func Load(dir string) (*Set, error) {
 		return nil, fmt.Errorf("credentials: %w", err)
 	}
 	s := &Set{dir: dir, held: held, checked: time.Now()}
-	expiryMetric.sets.Store(held.role, s)
+	s.logProblems(nil)
+	setMetrics.sets.Store(held.role, s)
 	return s, nil
 }
 
@@ -100,7 +81,6 @@ func LoadRole(dir string, want Role) (*Set, error) {
 func (s *Set) Role() Role { return s.current().role }
 
 // current rereads the folder on use, not on a timer, so a Set needs no closing.
-// A folder that is damaged or half copied leaves the last good reading in force.
 func (s *Set) current() *contents {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -108,98 +88,33 @@ func (s *Set) current() *contents {
 		return s.held
 	}
 	s.checked = time.Now()
-	text := folderText(s.dir)
-	if bytes.Equal(text, s.text) && s.checked.Before(s.held.identity.Leaf.NotAfter) {
-		s.failure = ""
-		return s.held
+	text, last := folderText(s.dir), s.held
+	if bytes.Equal(text, s.text) && s.checked.Before(last.identity.Leaf.NotAfter) {
+		return last
 	}
-	fresh, err := read(s.dir)
-	if err == nil && fresh.role != s.held.role {
-		err = fmt.Errorf("the role changed from %s to %s", s.held.role, fresh.role)
+	s.held, s.text = reread(s.dir, last), nil
+	if len(s.held.problems) == 0 && bytes.Equal(text, folderText(s.dir)) { // A problem may pass by itself, as with a clock that is set.
+		s.text = text
 	}
-	if err == nil {
-		s.held, s.text, s.failure = fresh, nil, ""
-		if bytes.Equal(text, folderText(s.dir)) {
-			s.text = text
-		}
-	} else if err.Error() != s.failure {
-		s.failure = err.Error()
-		slog.Error("cannot reload credentials; keeping the old ones", "dir", s.dir, "err", err)
-	}
+	s.logProblems(last.problems)
 	return s.held
 }
 
-// folderText returns all of a folder's files together.
+func (s *Set) logProblems(known []error) {
+	for _, problem := range s.held.problems {
+		if !slices.ContainsFunc(known, func(old error) bool { return old.Error() == problem.Error() }) {
+			slog.Error("some credentials cannot be used", "dir", s.dir, "err", problem)
+		}
+	}
+}
+
+// folderText returns all of a folder's files together, with the reason for each that cannot be read.
 func folderText(dir string) (all []byte) {
 	for _, name := range []string{trustFile, identityFile, sealingFile, tokenFile, appKeysFile} {
-		text, _ := os.ReadFile(filepath.Join(dir, name)) // Not every role has every file.
-		all = append(append(all, text...), 0)
+		text, err := os.ReadFile(filepath.Join(dir, name))
+		all = fmt.Appendln(append(all, text...), err)
 	}
 	return all
-}
-
-// read returns a folder's credentials if they can be used now.
-func read(dir string) (*contents, error) {
-	c, err := readAnyAge(dir)
-	if err != nil {
-		return nil, err
-	}
-	path, leaf := filepath.Join(dir, identityFile), c.identity.Leaf
-	if time.Now().After(leaf.NotAfter) {
-		return nil, fmt.Errorf("%s expired on %s: run `lantern credentials rotate add` and then `use`, and copy the folders again", path, leaf.NotAfter.Format(time.DateOnly))
-	}
-	if err := c.verify([]*x509.Certificate{leaf}); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return c, nil
-}
-
-// readAnyAge takes expired credentials too, so that they can be rotated.
-func readAnyAge(dir string) (*contents, error) {
-	c := &contents{trusted: x509.NewCertPool()}
-	path := filepath.Join(dir, trustFile)
-	text, err := readText(path)
-	if err != nil {
-		return nil, err
-	}
-	if !c.trusted.AppendCertsFromPEM(text) {
-		return nil, fmt.Errorf("%s holds no certificate", path)
-	}
-
-	path = filepath.Join(dir, identityFile)
-	if text, err = readText(path); err != nil {
-		return nil, err
-	}
-	if c.identity, err = tls.X509KeyPair(text, text); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	c.role = roleOf(c.identity.Leaf)
-	if c.role == "" {
-		return nil, fmt.Errorf("%s names no role", path)
-	}
-	if _, err := c.identity.Leaf.Verify(x509.VerifyOptions{Roots: c.trusted, CurrentTime: c.identity.Leaf.NotAfter}); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-
-	if slices.Contains(sealers, c.role) {
-		if c.sealing, err = readRing(filepath.Join(dir, sealingFile)); err != nil {
-			return nil, err
-		}
-		for _, k := range c.sealing {
-			c.ciphers = append(c.ciphers, k.aead())
-		}
-	}
-	if slices.Contains(signers, c.role) {
-		if c.tokens, err = readRing(filepath.Join(dir, tokenFile)); err != nil {
-			return nil, err
-		}
-	}
-	if c.role == Gateway {
-		if c.verifying, err = readAppKeys(dir, c.tokens); err != nil {
-			return nil, err
-		}
-	}
-	return c, nil
 }
 
 // Init makes a new cluster's credentials in a folder for each role under dir.
@@ -236,8 +151,10 @@ func Init(dir string) error {
 	return nil
 }
 
+const byteOrderMark = "\uFEFF"
+
 // readText reads a file that an editor may have given a byte-order mark.
 func readText(path string) ([]byte, error) {
 	text, err := os.ReadFile(path)
-	return bytes.TrimPrefix(text, []byte("\uFEFF")), err
+	return bytes.TrimPrefix(text, []byte(byteOrderMark)), err
 }

@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"cmp"
 	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/rand"
@@ -38,9 +39,10 @@ var ErrSealed = errors.New("credentials: cannot open the sealed bytes")
 func (s *Set) TokenKeys() []token.Key { return s.current().tokens.tokenKeys() }
 
 // ReadTokenKeys reads a token.keys file by itself, for a process that needs no certificate.
-func ReadTokenKeys(path string) ([]token.Key, error) {
-	r, err := readRing(path)
-	return r.tokenKeys(), err
+// It leaves out bad lines, and returns what is wrong with them.
+func ReadTokenKeys(path string) (keys []token.Key, bad []error, err error) {
+	r, bad, err := readRingLines(path)
+	return r.tokenKeys(), bad, err
 }
 
 func (r ring) tokenKeys() []token.Key {
@@ -119,33 +121,33 @@ func (r ring) text() []byte {
 	return text
 }
 
-// cutShort matches a file that ends within a secret of newKey's, which has 52 characters and then a newline.
-var cutShort = regexp.MustCompile(`(?m)^[a-z2-7]{8} [A-Z2-7]{1,51}\z`)
+// cutShort matches a file that ends within a line of newKey's, whose secret has 52 characters and then a newline.
+var cutShort = regexp.MustCompile(`(?m)^([a-z2-7]{1,8}|[a-z2-7]{8} [A-Z2-7]{0,51})\z`)
 
+// readRing takes only a file with no bad line, as suits whoever will write it again.
 func readRing(path string) (ring, error) {
+	r, bad, err := readRingLines(path)
+	return r, cmp.Or(err, errors.Join(bad...))
+}
+
+// readRingLines leaves out the bad lines. It refuses a file that has no key, or that may be in the middle of being copied.
+func readRingLines(path string) (r ring, bad []error, err error) {
 	text, err := readText(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	var r ring
-	for i, line := range strings.Split(string(text), "\n") {
-		fields := strings.Fields(line)
-		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
-			continue
+	bad = takeLines(path, string(text), func(words []string) error {
+		if len(words) != 2 || len(words[0]) != keyIDSize || len(words[1]) < minSecretSize {
+			return fmt.Errorf("want a name of %d characters and a secret of at least %d", keyIDSize, minSecretSize)
 		}
-		if len(fields) != 2 || len(fields[0]) != keyIDSize || len(fields[1]) < minSecretSize {
-			return nil, fmt.Errorf("%s:%d: want a name of %d characters and a secret of at least %d", path, i+1, keyIDSize, minSecretSize)
-		}
-		if r.index(fields[0]) >= 0 {
-			return nil, fmt.Errorf("%s:%d: the name %s is used twice", path, i+1, fields[0])
-		}
-		r = append(r, key{id: fields[0], secret: fields[1]})
+		r = append(r, key{id: words[0], secret: words[1]})
+		return nil
+	})
+	switch {
+	case cutShort.Match(text):
+		return nil, nil, fmt.Errorf("%s seems to have been cut short in its last key: copy it again, or end the line if the key is whole", path)
+	case len(r) == 0:
+		return nil, nil, cmp.Or(errors.Join(bad...), fmt.Errorf("%s holds no key", path))
 	}
-	if len(r) == 0 {
-		return nil, fmt.Errorf("%s holds no key", path)
-	}
-	if cutShort.Match(text) {
-		return nil, fmt.Errorf("%s seems to have been cut short in its last key: copy it again, or end the line if the key is whole", path)
-	}
-	return r, nil
+	return r, bad, nil
 }

@@ -224,8 +224,12 @@ func editRings(dir string, kinds []Kind, edit func(file string, role Role, curre
 
 func checkFolders(dir string) error {
 	for _, role := range roles {
-		if _, err := readAnyAge(filepath.Join(dir, string(role))); err != nil {
+		held, err := readAnyAge(filepath.Join(dir, string(role)))
+		if err != nil {
 			return fmt.Errorf("want the folder from `lantern credentials init`, with every role in it: %w", err)
+		}
+		if err := errors.Join(held.problems...); err != nil {
+			return fmt.Errorf("nothing was changed: first mend or delete these lines: %w", err)
 		}
 	}
 	return nil

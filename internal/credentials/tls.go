@@ -81,7 +81,7 @@ func roleOf(certificate *x509.Certificate) Role {
 
 // verify checks a chain's first certificate. There are no intermediates. Every open link
 // asks each second, so it remembers those that have passed. An unknown authority outranks an expiry.
-func (c *contents) verify(chain []*x509.Certificate) error {
+func (c *certificates) verify(chain []*x509.Certificate) error {
 	leaf, now := chain[0], time.Now()
 	if _, passed := c.verified.Load(string(leaf.Raw)); passed && now.Before(leaf.NotAfter) {
 		return nil
