@@ -20,7 +20,7 @@ The two functions that verify tokens check every room that a token names, so joi
 A new route is therefore closed until somebody opens it. LiveKit's services call that API inside the gateway, and pass the prefix along.
 
 - A line must end in `*`. With a bare prefix, a file that was cut short would have opened more rooms, or all.
-- Gateways renew a LiveKit client's token under the cluster's own key, and copy its grants. They already cleared the three server grants, but a fourth would have been a way out of the prefix. The renewed token now carries the prefix as a claim. Signing it with the customer's key instead would end calls when that key is replaced.
+- Gateways renew a LiveKit client's token under the cluster's own key, and copy its grants. They already cleared the three server grants, but a fourth would have been a way out of the prefix. The renewed token first carried the prefix as a claim, which did not stop [bug 4011](bugs/4011-a-renewed-token-could-record.md). It is now built from a participant's grants alone. Signing it with the customer's key instead would end calls when that key is replaced.
 - A token with no `kid` is not tried against keys with a prefix. Otherwise a stranger's token would cost one HMAC for each customer.
 - `add-key` refuses `acme*` beside `acme2*`, since the first would open the second's rooms.
 

@@ -39,8 +39,8 @@ type Claims struct {
 		// Agents has the JSON of a livekitpb.RoomAgent for each.
 		Agents []json.RawMessage `json:"agents,omitempty"`
 	} `json:"roomConfig,omitzero"`
-	// RoomPrefix is that of the token's key. A token that a gateway renews under its own key keeps it.
-	RoomPrefix string `json:"lantern_room_prefix,omitempty"`
+	// RoomPrefix is set by Verify, to that of the token's key.
+	RoomPrefix string `json:"-"`
 	// SHA256 is the digest of a webhook's body, in base64.
 	SHA256 string `json:"sha256,omitempty"`
 	// Session is in the tokens that a gateway gives its clients for coming back.
@@ -120,15 +120,21 @@ func Sign(key token.Key, claims Claims) (string, error) {
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(key.Secret)
 }
 
+// KeyNamed returns the one of keys that an API key names.
+func KeyNamed(keys []token.Key, name string) (token.Key, error) {
+	if i := slices.IndexFunc(keys, func(key token.Key) bool { return key.ID == name }); i >= 0 {
+		return keys[i], nil
+	}
+	return token.Key{}, errUnknownKey
+}
+
 // Verify returns the claims of a token that one of keys signed and that is valid at now.
 func Verify(keys []token.Key, signed string, now time.Time) (Claims, error) {
 	var c Claims
 	_, err := jwt.ParseWithClaims(signed, &c, func(*jwt.Token) (any, error) {
-		if i := slices.IndexFunc(keys, func(key token.Key) bool { return key.ID == c.Issuer }); i >= 0 {
-			c.RoomPrefix = cmp.Or(keys[i].RoomPrefix, c.RoomPrefix)
-			return keys[i].Secret, nil
-		}
-		return nil, errUnknownKey
+		key, err := KeyNamed(keys, c.Issuer)
+		c.RoomPrefix = key.RoomPrefix
+		return key.Secret, err
 	}, jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}), jwt.WithoutClaimsValidation())
 	switch {
 	case signed == "":
@@ -141,5 +147,11 @@ func Verify(keys []token.Key, signed string, now time.Time) (Claims, error) {
 	if err != nil {
 		return Claims{}, err
 	}
+	if c.isRenewed() { // A gateway of version 6 copies the app's grants for servers into it.
+		c.Video = Joining(c.Video.Room, c.Video.Permission())
+	}
 	return c, nil
 }
+
+// isRenewed reports whether a gateway made the token, for a client that is in a call.
+func (c Claims) isRenewed() bool { return c.Session.Participant != 0 || c.TransferToken != nil }

@@ -72,7 +72,8 @@ func (d *Dispatcher) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if signed == "" {
 		signed = r.URL.Query().Get("access_token")
 	}
-	claims, err := access.Verify(d.Keys(), signed, time.Now())
+	keys := d.Keys()
+	claims, err := access.Verify(keys, signed, time.Now())
 	if err == nil && (!claims.Video.Agent || claims.Video.Room != "") { // A bot that joins by itself may have the grant too.
 		err = errors.New("an agent's server needs a token with the grant agent, and no room")
 	}
@@ -91,7 +92,8 @@ func (d *Dispatcher) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	defer d.Hold(r)()
 	defer func() { _ = conn.CloseNow() }()
-	s, err := register(d.ctx, conn, claims.RoomPrefix)
+	key, _ := access.KeyNamed(keys, claims.Issuer) // Verify has found it.
+	s, err := register(d.ctx, conn, key)
 	if err != nil {
 		slog.Warn("agent's server refused", "key", claims.Issuer, "why", err)
 		_ = conn.Close(websocket.StatusPolicyViolation, "the registration is not valid")
@@ -113,7 +115,7 @@ func (d *Dispatcher) serve(s *server, signed string) {
 	d.servers[s] = true
 	d.mu.Unlock()
 	connectedServers.Inc()
-	slog.Info("agent's server registered", "server", s.id, "agent", s.kind.agent, "type", s.kind.jobType, "room_prefix", s.roomPrefix)
+	slog.Info("agent's server registered", "server", s.id, "agent", s.kind.agent, "type", s.kind.jobType, "room_prefix", s.key.RoomPrefix)
 	d.searching.Do(func() { go d.search() })
 
 	go s.watch(func() error { // Its token may expire meanwhile, but its key must stay.
@@ -172,9 +174,9 @@ func (d *Dispatcher) searches() (all []*clusterpb.AgentVacancy) {
 	}
 	seen := map[search]bool{}
 	for _, s := range d.free() {
-		if key := (search{s.kind, s.roomPrefix}); !seen[key] {
+		if key := (search{s.kind, s.key.RoomPrefix}); !seen[key] {
 			seen[key] = true
-			all = append(all, &clusterpb.AgentVacancy{Room: s.roomPrefix, Kind: s.kind.message()})
+			all = append(all, &clusterpb.AgentVacancy{Room: s.key.RoomPrefix, Kind: s.kind.message()})
 		}
 	}
 	return all

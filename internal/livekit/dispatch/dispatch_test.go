@@ -207,10 +207,14 @@ func TestAServerGetsOnlyItsKeysRoomsAndOnlyWhileThatLasts(t *testing.T) {
 	offered := s.answer(`available: false`).Room.Name
 	s.say(`simulate {room {name: "acme/2"}}`)
 	offered += " " + s.answer(`available: true`).Room.Name
-	if offered != "acme/1 acme/2" || receive(r, s.heard).GetAssignment() == nil {
-		t.Errorf("the server is offered %s", offered)
+	signed := receive(r, s.heard).GetAssignment().GetToken()
+	if _, err := access.Verify(r.keys(), signed, time.Now()); offered != "acme/1 acme/2" || err != nil {
+		t.Errorf("the server is offered %s: %v", offered, err)
 	}
 	r.retired.Store(true)
+	if _, err := access.Verify(r.keys(), signed, time.Now()); err == nil {
+		t.Error("the token of its job outlasts its key")
+	}
 	if more := receive(r, s.heard); more != nil {
 		t.Errorf("the server of a retired key is told %v", more)
 	}

@@ -228,10 +228,10 @@ func (l *launch) sign(bot *livekitpb.FromAgent_Availability) (string, error) {
 		return "", fmt.Errorf("the bot cannot join as its server has described it: %w", err)
 	}
 	l.job.State.ParticipantIdentity = identity
-	return access.Sign(l.Keys()[0], access.Claims{
+	return access.Sign(l.server.key, access.Claims{
 		RegisteredClaims: jwt.RegisteredClaims{Subject: identity, IssuedAt: jwt.NewNumericDate(now), ExpiresAt: jwt.NewNumericDate(now.Add(tokenLifetime))},
 		Name:             bot.GetName(), Kind: "agent", Metadata: bot.GetMetadata(), Attributes: attributes,
-		Video: access.Joining(l.room, l.server.permission), RoomPrefix: l.server.roomPrefix, Job: l.holder,
+		Video: access.Joining(l.room, l.server.permission), Job: l.holder,
 	})
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwork/lantern/internal/room/agents"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/livekitpb"
+	"github.com/lanternwork/lantern/token"
 )
 
 const (
@@ -42,12 +43,13 @@ func (k kind) message() *clusterpb.AgentKind {
 
 // server is the connection of an agent's server, which LiveKit calls a worker.
 type server struct {
-	ctx        context.Context
-	hangUp     context.CancelCauseFunc
-	conn       *websocket.Conn
-	id         string
-	kind       kind
-	roomPrefix string
+	ctx    context.Context
+	hangUp context.CancelCauseFunc
+	conn   *websocket.Conn
+	id     string
+	kind   kind
+	// key signed its token. It signs those of its bots too, so that none can first join once the key has been removed.
+	key token.Key
 	// permission is what its bots get.
 	permission *livekitpb.ParticipantPermission
 
@@ -61,9 +63,9 @@ type server struct {
 }
 
 // register takes a connection's first message.
-func register(ctx context.Context, conn *websocket.Conn, roomPrefix string) (*server, error) {
+func register(ctx context.Context, conn *websocket.Conn, key token.Key) (*server, error) {
 	conn.SetReadLimit(maxMessage)
-	s := &server{conn: conn, id: "AW_" + rand.Text()[:12], roomPrefix: roomPrefix, heard: time.Now(), launches: map[string]chan *livekitpb.FromAgent{}, declined: map[jobKey]time.Time{}}
+	s := &server{conn: conn, id: "AW_" + rand.Text()[:12], key: key, heard: time.Now(), launches: map[string]chan *livekitpb.FromAgent{}, declined: map[jobKey]time.Time{}}
 	patient, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	first, err := s.read(patient)
@@ -175,7 +177,7 @@ func (s *server) free() bool {
 
 // serves reports whether the server may be told of a room's jobs for a kind of agent.
 func (s *server) serves(room string, k kind) bool {
-	return k == s.kind && strings.HasPrefix(room, s.roomPrefix)
+	return k == s.kind && strings.HasPrefix(room, s.key.RoomPrefix)
 }
 
 // bid returns the server's load, unless it has declined a job.

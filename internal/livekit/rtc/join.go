@@ -173,14 +173,20 @@ func (h *hello) ownClaims(now time.Time) (token.Claims, error) {
 
 // renewed returns the claims with which the client can come back as she is now. They are as old as the app's token, and name
 // her session, so they undo no removal, replace nobody who has joined as her since, and enter no later meeting.
+// They outlast the app's token and its key, so they have only what a participant needs.
 func (h *hello) renewed(self *livekitpb.ParticipantInfo, session access.Session, now time.Time) access.Claims {
-	c := h.claims
-	c.Name, c.Metadata, c.Attributes, c.Session, c.Call = self.GetName(), self.GetMetadata(), self.GetAttributes(), session, nil
-	c.IssuedAt, c.ExpiresAt = jwt.NewNumericDate(h.issued()), jwt.NewNumericDate(now.Add(tokenLifetime))
-	c.Video.CanUpdateOwnMetadata = self.GetPermission().GetCanUpdateMetadata()
-	c.RoomConfig = access.Claims{}.RoomConfig
-	c.Video.RoomCreate, c.Video.RoomList, c.Video.RoomAdmin = false, false, false
-	return c
+	last := h.claims
+	// The app's grants, and not her present ones, or the room would take a moderator's gift for the app's.
+	permission := last.Video.Permission()
+	permission.CanUpdateMetadata = self.GetPermission().GetCanUpdateMetadata()
+	return access.Claims{
+		RegisteredClaims: jwt.RegisteredClaims{
+			Subject: last.Subject, IssuedAt: jwt.NewNumericDate(h.issued()), ExpiresAt: jwt.NewNumericDate(now.Add(tokenLifetime)),
+		},
+		Name: self.GetName(), Kind: last.Kind, Metadata: self.GetMetadata(), Attributes: self.GetAttributes(),
+		Video: access.Joining(last.Video.Room, permission), Session: session,
+		Restricted: last.Restricted, Viewers: last.Viewers, Job: last.Job,
+	}
 }
 
 // moved is renewed for a client that is to join with a transfer token, which has her name and attributes.
