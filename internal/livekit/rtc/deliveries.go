@@ -55,26 +55,15 @@ type deliveries struct {
 	inheriting bool
 }
 
-// sender returns nil for the app's server. Somebody hidden must not pass for that.
-func (ds *deliveries) sender(id uint32) *signalpb.Participant {
-	if p := ds.roster.Participant(id); p != nil || id == 0 {
-		return p
-	}
-	return &signalpb.Participant{Id: id, Identity: ds.meeting.ParticipantSID(id)}
-}
-
-// encode returns nil for a message that claims to hold a packet, and does not.
+// encode returns nil for a message that claims to hold a packet, and has none that its sender may send.
 func (ds *deliveries) encode(sender *signalpb.Participant, m *signalpb.AppMessage, position uint64) []byte {
-	packet, err := ds.meeting.Packet(sender, m.GetTopic(), m.GetData())
+	packet, err := ds.meeting.Packet(sender, m)
 	if err != nil {
 		return nil
 	}
 	packet.Sequence, packet.Kind = uint32(position), livekitpb.DataPacket_RELIABLE
 	if position == 0 {
 		packet.Kind = livekitpb.DataPacket_LOSSY
-	}
-	if m.GetSpeaksFor() != "" {
-		packet.ParticipantIdentity = m.GetSpeaksFor()
 	}
 	return session.Encode(packet)
 }
@@ -154,7 +143,10 @@ func (ds *deliveries) sync(m *livekitpb.Sync) {
 	}
 	ds.inheriting, ds.waits = false, time.Time{}
 	for _, received := range m.GetReceived() {
-		ds.had = max(ds.had, ds.session.Position()&^(1<<32-1)|uint64(received.GetSequence()))
+		// No gateway has given a packet a number beyond the feed.
+		if position := ds.session.Position()&^(1<<32-1) | uint64(received.GetSequence()); position <= ds.session.Position() {
+			ds.had = max(ds.had, position)
+		}
 	}
 	for len(ds.held) > 0 && ds.held[0].position <= ds.had {
 		ds.pop()

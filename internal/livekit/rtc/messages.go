@@ -152,13 +152,18 @@ func (ms *messages) enqueue(packets ...*livekitpb.DataPacket) {
 	}
 }
 
-// speaker returns the identity under which an agent sends somebody's words, or else nothing.
+// speaker returns the identity under which an agent sends somebody's words, or else nothing. It is her own where that must show that she is an agent.
 func (ms *messages) speaker(packet *livekitpb.DataPacket) string {
 	named := packet.GetParticipantIdentity()
-	if ms.hello.kind() != livekitpb.ParticipantInfo_AGENT || packet.GetUser() != nil || named == ms.self.GetIdentity() || len(named) > room.MaxIdentity {
+	switch {
+	case ms.hello.kind() != livekitpb.ParticipantInfo_AGENT || packet.GetUser() != nil:
 		return ""
+	case named != "" && named != ms.self.GetIdentity() && len(named) <= room.MaxIdentity:
+		return named
+	case model.NeedsAgent(packet):
+		return ms.sender(ms.self.GetId()).GetIdentity()
 	}
-	return named
+	return ""
 }
 
 // recipients returns the identities that a packet is for, in order. Unless it is addressed, it is for the whole room.

@@ -83,6 +83,14 @@ func (s *participantSession) since(t time.Time) time.Duration { return s.now.Sub
 // version returns the one that the cluster is known to have.
 func (s *participantSession) version() uint32 { return s.server.Version(s.meeting.Name) }
 
+// sender returns nil for the app's server. Somebody hidden must not pass for that.
+func (s *participantSession) sender(id uint32) *signalpb.Participant {
+	if p := s.roster.Participant(id); p != nil || id == 0 {
+		return p
+	}
+	return &signalpb.Participant{Id: id, Identity: s.meeting.ParticipantSID(id)}
+}
+
 func (s *participantSession) send(m *livekitpb.ToClient) { s.socket.send(m) }
 
 // end takes the first of a call's reasons to end.

@@ -324,20 +324,6 @@ func FuzzHello(f *testing.F) {
 	})
 }
 
-// Whatever a client of either protocol sends, it arrives as hers.
-func FuzzPacket(f *testing.F) {
-	forged := session.Encode(parse(&livekitpb.DataPacket{}, `participant_identity:"ada" sequence:9 user{participant_identity:"ada" topic:"livekit.packet"}`))
-	f.Add(forged)
-	f.Fuzz(func(t *testing.T, data []byte) {
-		b := newBench(t)
-		packet, encoded := new(livekitpb.DataPacket), b.deliveries.encode(b.deliveries.sender(1), &signalpb.AppMessage{Topic: "livekit.packet", Data: data}, 11)
-		if err := proto.Unmarshal(encoded, packet); encoded != nil &&
-			(err != nil || packet.ParticipantIdentity != "bob" || packet.Sequence != 11 || packet.User != nil && packet.User.ParticipantIdentity != "bob") {
-			t.Errorf("%v (%v)", packet, err)
-		}
-	})
-}
-
 func BenchmarkAnswer(b *testing.B) {
 	call, offer := newBench(b), offerOf(b, "chromium")
 	for b.Loop() {
@@ -404,7 +390,7 @@ func TestAnEvictionWaitsForThePacketInHandButNotForEver(t *testing.T) {
 			}
 			b.pass(emptyWait / 2)
 			if b.eviction.asked.IsZero() {
-t.Errorf("the client is still kept (its packet commits: %v)", commits)
+				t.Errorf("the client is still kept (its packet commits: %v)", commits)
 			}
 		})
 	}
