@@ -812,9 +812,12 @@ type Dtls struct {
 	//	*Dtls_Handover
 	//	*Dtls_Recall
 	//	*Dtls_Restart
-	Kind          isDtls_Kind `protobuf_oneof:"kind"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kind isDtls_Kind `protobuf_oneof:"kind"`
+	// A datagram says how far her messages have come, as a Recalled does. The last release sets neither.
+	AcknowledgedThrough uint64 `protobuf:"varint,840,opt,name=acknowledged_through,json=acknowledgedThrough,proto3" json:"acknowledged_through,omitempty"`
+	SentThrough         uint64 `protobuf:"varint,841,opt,name=sent_through,json=sentThrough,proto3" json:"sent_through,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Dtls) Reset() {
@@ -897,6 +900,20 @@ func (x *Dtls) GetRestart() bool {
 		}
 	}
 	return false
+}
+
+func (x *Dtls) GetAcknowledgedThrough() uint64 {
+	if x != nil {
+		return x.AcknowledgedThrough
+	}
+	return 0
+}
+
+func (x *Dtls) GetSentThrough() uint64 {
+	if x != nil {
+		return x.SentThrough
+	}
+	return 0
 }
 
 type isDtls_Kind interface {
@@ -2460,13 +2477,15 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"assignment\x18\x01 \x01(\v2\x19.lantern.admin.AssignmentR\n" +
 	"assignment\x12\x1d\n" +
 	"\n" +
-	"sealed_url\x18\x02 \x01(\fR\tsealedUrl\"\x99\x01\n" +
+	"sealed_url\x18\x02 \x01(\fR\tsealedUrl\"\xf1\x01\n" +
 	"\x04Dtls\x12\x1c\n" +
 	"\bdatagram\x18\x01 \x01(\fH\x00R\bdatagram\x12\x14\n" +
 	"\x04keys\x18\x02 \x01(\fH\x00R\x04keys\x12\x1d\n" +
 	"\bhandover\x18\xd8\x04 \x01(\fH\x00R\bhandover\x12\x19\n" +
 	"\x06recall\x18\xd9\x04 \x01(\bH\x00R\x06recall\x12\x1b\n" +
-	"\arestart\x18\xda\x04 \x01(\bH\x00R\arestartB\x06\n" +
+	"\arestart\x18\xda\x04 \x01(\bH\x00R\arestart\x122\n" +
+	"\x14acknowledged_through\x18\xc8\x06 \x01(\x04R\x13acknowledgedThrough\x12\"\n" +
+	"\fsent_through\x18\xc9\x06 \x01(\x04R\vsentThroughB\x06\n" +
 	"\x04kind\"m\n" +
 	"\tEvictions\x12#\n" +
 	"\x02of\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x02of\x12;\n" +

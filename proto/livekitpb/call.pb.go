@@ -49,8 +49,21 @@ type Call struct {
 	// By track: whether the app's server has subscribed her, or unsubscribed her.
 	Orders map[uint32]bool `protobuf:"bytes,14,rep,name=orders,proto3" json:"orders,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The feed's position short of any message that the client may lack.
-	Delivered     uint64   `protobuf:"varint,15,opt,name=delivered,proto3" json:"delivered,omitempty"`
-	Restart       *Restart `protobuf:"bytes,16,opt,name=restart,proto3" json:"restart,omitempty"`
+	Delivered uint64   `protobuf:"varint,15,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	Restart   *Restart `protobuf:"bytes,16,opt,name=restart,proto3" json:"restart,omitempty"`
+	// The last release sets none of the rest.
+	// How far the feed had been taken when the call was described.
+	Position uint64 `protobuf:"varint,17,opt,name=position,proto3" json:"position,omitempty"`
+	// Her changes of name, metadata and attributes that the room had yet to decide, in order. A token has only as many as fit.
+	Updates []*UpdateSelf `protobuf:"bytes,18,rep,name=updates,proto3" json:"updates,omitempty"`
+	// Unset in a token if there are too many.
+	Choices *Choices `protobuf:"bytes,19,opt,name=choices,proto3" json:"choices,omitempty"`
+	// The idle sections that the client still takes for some track's, oldest first. They have no slot and no SSRC.
+	ReservedSections []*Placement `protobuf:"bytes,20,rep,name=reserved_sections,json=reservedSections,proto3" json:"reserved_sections,omitempty"`
+	// Only in a token, and unset if too many departures are held back.
+	Told *Told `protobuf:"bytes,21,opt,name=told,proto3" json:"told,omitempty"`
+	// Chunks of the client's that have been acknowledged, though no log has them yet.
+	Carried       []*Association_Chunk `protobuf:"bytes,22,rep,name=carried,proto3" json:"carried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +203,157 @@ func (x *Call) GetRestart() *Restart {
 	return nil
 }
 
+func (x *Call) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Call) GetUpdates() []*UpdateSelf {
+	if x != nil {
+		return x.Updates
+	}
+	return nil
+}
+
+func (x *Call) GetChoices() *Choices {
+	if x != nil {
+		return x.Choices
+	}
+	return nil
+}
+
+func (x *Call) GetReservedSections() []*Placement {
+	if x != nil {
+		return x.ReservedSections
+	}
+	return nil
+}
+
+func (x *Call) GetTold() *Told {
+	if x != nil {
+		return x.Told
+	}
+	return nil
+}
+
+func (x *Call) GetCarried() []*Association_Chunk {
+	if x != nil {
+		return x.Carried
+	}
+	return nil
+}
+
+// Choices lists tracks by what the client has asked for.
+type Choices struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// She departs from her default, which is to receive all or none.
+	Contrary []uint32 `protobuf:"varint,1,rep,packed,name=contrary,proto3" json:"contrary,omitempty"`
+	// She wants no media for now.
+	Disabled      []uint32 `protobuf:"varint,2,rep,packed,name=disabled,proto3" json:"disabled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Choices) Reset() {
+	*x = Choices{}
+	mi := &file_livekitpb_call_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Choices) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Choices) ProtoMessage() {}
+
+func (x *Choices) ProtoReflect() protoreflect.Message {
+	mi := &file_livekitpb_call_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Choices.ProtoReflect.Descriptor instead.
+func (*Choices) Descriptor() ([]byte, []int) {
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Choices) GetContrary() []uint32 {
+	if x != nil {
+		return x.Contrary
+	}
+	return nil
+}
+
+func (x *Choices) GetDisabled() []uint32 {
+	if x != nil {
+		return x.Disabled
+	}
+	return nil
+}
+
+// Told is the departures that were sent ahead of a token, on its socket. A client that shows the token has read them.
+type Told struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Through uint64                 `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
+	// The ids of earlier leavers, whose departures waited for their packets.
+	Except        []uint32 `protobuf:"varint,2,rep,packed,name=except,proto3" json:"except,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Told) Reset() {
+	*x = Told{}
+	mi := &file_livekitpb_call_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Told) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Told) ProtoMessage() {}
+
+func (x *Told) ProtoReflect() protoreflect.Message {
+	mi := &file_livekitpb_call_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Told.ProtoReflect.Descriptor instead.
+func (*Told) Descriptor() ([]byte, []int) {
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Told) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Told) GetExcept() []uint32 {
+	if x != nil {
+		return x.Except
+	}
+	return nil
+}
+
 // Restart is when the client last restarted the association on which it sends.
 type Restart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -203,7 +367,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_livekitpb_call_proto_msgTypes[1]
+	mi := &file_livekitpb_call_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +379,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[1]
+	mi := &file_livekitpb_call_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +392,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{1}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Restart) GetPosition() uint64 {
@@ -263,7 +427,7 @@ type PeerConnection struct {
 
 func (x *PeerConnection) Reset() {
 	*x = PeerConnection{}
-	mi := &file_livekitpb_call_proto_msgTypes[2]
+	mi := &file_livekitpb_call_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +439,7 @@ func (x *PeerConnection) String() string {
 func (*PeerConnection) ProtoMessage() {}
 
 func (x *PeerConnection) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[2]
+	mi := &file_livekitpb_call_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +452,7 @@ func (x *PeerConnection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerConnection.ProtoReflect.Descriptor instead.
 func (*PeerConnection) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{2}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PeerConnection) GetResume() *signalpb.Resume {
@@ -356,7 +520,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_livekitpb_call_proto_msgTypes[3]
+	mi := &file_livekitpb_call_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +532,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[3]
+	mi := &file_livekitpb_call_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +545,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{3}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Records) GetWriteKey() []byte {
@@ -439,7 +603,7 @@ type Association struct {
 
 func (x *Association) Reset() {
 	*x = Association{}
-	mi := &file_livekitpb_call_proto_msgTypes[4]
+	mi := &file_livekitpb_call_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +615,7 @@ func (x *Association) String() string {
 func (*Association) ProtoMessage() {}
 
 func (x *Association) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[4]
+	mi := &file_livekitpb_call_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +628,7 @@ func (x *Association) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Association.ProtoReflect.Descriptor instead.
 func (*Association) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{4}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Association) GetOwnTag() uint32 {
@@ -562,14 +726,16 @@ type Publication struct {
 	// The room has had it.
 	Published bool `protobuf:"varint,7,opt,name=published,proto3" json:"published,omitempty"`
 	// It has changed from VP9 to VP8.
-	FellBack      bool `protobuf:"varint,8,opt,name=fell_back,json=fellBack,proto3" json:"fell_back,omitempty"`
+	FellBack bool `protobuf:"varint,8,opt,name=fell_back,json=fellBack,proto3" json:"fell_back,omitempty"`
+	// It is 0 unless the room has yet to decide her last mute or unmute. Her requests from this counter on are no older than that.
+	MutingFrom    uint64 `protobuf:"varint,9,opt,name=muting_from,json=mutingFrom,proto3" json:"muting_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Publication) Reset() {
 	*x = Publication{}
-	mi := &file_livekitpb_call_proto_msgTypes[5]
+	mi := &file_livekitpb_call_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +747,7 @@ func (x *Publication) String() string {
 func (*Publication) ProtoMessage() {}
 
 func (x *Publication) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[5]
+	mi := &file_livekitpb_call_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +760,7 @@ func (x *Publication) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publication.ProtoReflect.Descriptor instead.
 func (*Publication) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{5}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Publication) GetAdd() *AddTrack {
@@ -653,6 +819,13 @@ func (x *Publication) GetFellBack() bool {
 	return false
 }
 
+func (x *Publication) GetMutingFrom() uint64 {
+	if x != nil {
+		return x.MutingFrom
+	}
+	return 0
+}
+
 // Placement is a slot that the last description has given a track.
 type Placement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -666,7 +839,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_livekitpb_call_proto_msgTypes[6]
+	mi := &file_livekitpb_call_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +851,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[6]
+	mi := &file_livekitpb_call_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +864,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{6}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Placement) GetSlot() uint32 {
@@ -730,15 +903,16 @@ type Handover struct {
 	// Unset in the question.
 	Call *Call `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
 	// One for each connection.
-	Sessions      []*signalpb.Recalled `protobuf:"bytes,3,rep,name=sessions,proto3" json:"sessions,omitempty"`
-	Updates       []*UpdateSelf        `protobuf:"bytes,5,rep,name=updates,proto3" json:"updates,omitempty"`
+	Sessions []*signalpb.Recalled `protobuf:"bytes,3,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	// Those of the call, where the last release has them.
+	Updates       []*UpdateSelf `protobuf:"bytes,5,rep,name=updates,proto3" json:"updates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_livekitpb_call_proto_msgTypes[7]
+	mi := &file_livekitpb_call_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +924,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[7]
+	mi := &file_livekitpb_call_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +937,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{7}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Handover) GetAsker() uint64 {
@@ -805,7 +979,7 @@ type Association_Channel struct {
 
 func (x *Association_Channel) Reset() {
 	*x = Association_Channel{}
-	mi := &file_livekitpb_call_proto_msgTypes[9]
+	mi := &file_livekitpb_call_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +991,7 @@ func (x *Association_Channel) String() string {
 func (*Association_Channel) ProtoMessage() {}
 
 func (x *Association_Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[9]
+	mi := &file_livekitpb_call_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +1004,7 @@ func (x *Association_Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Association_Channel.ProtoReflect.Descriptor instead.
 func (*Association_Channel) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{4, 0}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *Association_Channel) GetStream() uint32 {
@@ -868,7 +1042,7 @@ type Association_Chunk struct {
 
 func (x *Association_Chunk) Reset() {
 	*x = Association_Chunk{}
-	mi := &file_livekitpb_call_proto_msgTypes[10]
+	mi := &file_livekitpb_call_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +1054,7 @@ func (x *Association_Chunk) String() string {
 func (*Association_Chunk) ProtoMessage() {}
 
 func (x *Association_Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[10]
+	mi := &file_livekitpb_call_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +1067,7 @@ func (x *Association_Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Association_Chunk.ProtoReflect.Descriptor instead.
 func (*Association_Chunk) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{4, 1}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{6, 1}
 }
 
 func (x *Association_Chunk) GetTsn() uint32 {
@@ -942,7 +1116,7 @@ var File_livekitpb_call_proto protoreflect.FileDescriptor
 
 const file_livekitpb_call_proto_rawDesc = "" +
 	"\n" +
-	"\x14livekitpb/call.proto\x12\x0flantern.livekit\x1a\x13livekitpb/rtc.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xc5\x05\n" +
+	"\x14livekitpb/call.proto\x12\x0flantern.livekit\x1a\x13livekitpb/rtc.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xfe\a\n" +
 	"\x04Call\x12A\n" +
 	"\vconnections\x18\x01 \x03(\v2\x1f.lantern.livekit.PeerConnectionR\vconnections\x12\x1c\n" +
 	"\tcommitted\x18\x03 \x01(\rR\tcommitted\x12@\n" +
@@ -963,10 +1137,22 @@ const file_livekitpb_call_proto_rawDesc = "" +
 	"\baudience\x18\r \x01(\v2\x19.lantern.livekit.AudienceR\baudience\x129\n" +
 	"\x06orders\x18\x0e \x03(\v2!.lantern.livekit.Call.OrdersEntryR\x06orders\x12\x1c\n" +
 	"\tdelivered\x18\x0f \x01(\x04R\tdelivered\x122\n" +
-	"\arestart\x18\x10 \x01(\v2\x18.lantern.livekit.RestartR\arestart\x1a9\n" +
+	"\arestart\x18\x10 \x01(\v2\x18.lantern.livekit.RestartR\arestart\x12\x1a\n" +
+	"\bposition\x18\x11 \x01(\x04R\bposition\x125\n" +
+	"\aupdates\x18\x12 \x03(\v2\x1b.lantern.livekit.UpdateSelfR\aupdates\x122\n" +
+	"\achoices\x18\x13 \x01(\v2\x18.lantern.livekit.ChoicesR\achoices\x12G\n" +
+	"\x11reserved_sections\x18\x14 \x03(\v2\x1a.lantern.livekit.PlacementR\x10reservedSections\x12)\n" +
+	"\x04told\x18\x15 \x01(\v2\x15.lantern.livekit.ToldR\x04told\x12<\n" +
+	"\acarried\x18\x16 \x03(\v2\".lantern.livekit.Association.ChunkR\acarried\x1a9\n" +
 	"\vOrdersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\x02\x10\x03\"A\n" +
+	"\aChoices\x12\x1a\n" +
+	"\bcontrary\x18\x01 \x03(\rR\bcontrary\x12\x1a\n" +
+	"\bdisabled\x18\x02 \x03(\rR\bdisabled\"8\n" +
+	"\x04Told\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x16\n" +
+	"\x06except\x18\x02 \x03(\rR\x06except\"A\n" +
 	"\aRestart\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\"\xb9\x02\n" +
@@ -1007,7 +1193,7 @@ const file_livekitpb_call_proto_rawDesc = "" +
 	"\x06stream\x18\x03 \x01(\rR\x06stream\x12\x10\n" +
 	"\x03ssn\x18\x04 \x01(\rR\x03ssn\x12\x1a\n" +
 	"\bprotocol\x18\x05 \x01(\rR\bprotocol\x12\x12\n" +
-	"\x04data\x18\x06 \x01(\fR\x04data\"\xe7\x01\n" +
+	"\x04data\x18\x06 \x01(\fR\x04data\"\x88\x02\n" +
 	"\vPublication\x12+\n" +
 	"\x03add\x18\x01 \x01(\v2\x19.lantern.livekit.AddTrackR\x03add\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12\x10\n" +
@@ -1016,7 +1202,9 @@ const file_livekitpb_call_proto_rawDesc = "" +
 	"\x05ended\x18\x05 \x01(\bR\x05ended\x12\x1a\n" +
 	"\bsilenced\x18\x06 \x01(\bR\bsilenced\x12\x1c\n" +
 	"\tpublished\x18\a \x01(\bR\tpublished\x12\x1b\n" +
-	"\tfell_back\x18\b \x01(\bR\bfellBack\"[\n" +
+	"\tfell_back\x18\b \x01(\bR\bfellBack\x12\x1f\n" +
+	"\vmuting_from\x18\t \x01(\x04R\n" +
+	"mutingFrom\"[\n" +
 	"\tPlacement\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x14\n" +
 	"\x05track\x18\x02 \x01(\rR\x05track\x12\x12\n" +
@@ -1040,47 +1228,54 @@ func file_livekitpb_call_proto_rawDescGZIP() []byte {
 	return file_livekitpb_call_proto_rawDescData
 }
 
-var file_livekitpb_call_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_livekitpb_call_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_livekitpb_call_proto_goTypes = []any{
 	(*Call)(nil),                // 0: lantern.livekit.Call
-	(*Restart)(nil),             // 1: lantern.livekit.Restart
-	(*PeerConnection)(nil),      // 2: lantern.livekit.PeerConnection
-	(*Records)(nil),             // 3: lantern.livekit.Records
-	(*Association)(nil),         // 4: lantern.livekit.Association
-	(*Publication)(nil),         // 5: lantern.livekit.Publication
-	(*Placement)(nil),           // 6: lantern.livekit.Placement
-	(*Handover)(nil),            // 7: lantern.livekit.Handover
-	nil,                         // 8: lantern.livekit.Call.OrdersEntry
-	(*Association_Channel)(nil), // 9: lantern.livekit.Association.Channel
-	(*Association_Chunk)(nil),   // 10: lantern.livekit.Association.Chunk
-	(*Audience)(nil),            // 11: lantern.livekit.Audience
-	(*signalpb.Resume)(nil),     // 12: lantern.signal.Resume
-	(*AddTrack)(nil),            // 13: lantern.livekit.AddTrack
-	(*signalpb.Recalled)(nil),   // 14: lantern.signal.Recalled
-	(*UpdateSelf)(nil),          // 15: lantern.livekit.UpdateSelf
+	(*Choices)(nil),             // 1: lantern.livekit.Choices
+	(*Told)(nil),                // 2: lantern.livekit.Told
+	(*Restart)(nil),             // 3: lantern.livekit.Restart
+	(*PeerConnection)(nil),      // 4: lantern.livekit.PeerConnection
+	(*Records)(nil),             // 5: lantern.livekit.Records
+	(*Association)(nil),         // 6: lantern.livekit.Association
+	(*Publication)(nil),         // 7: lantern.livekit.Publication
+	(*Placement)(nil),           // 8: lantern.livekit.Placement
+	(*Handover)(nil),            // 9: lantern.livekit.Handover
+	nil,                         // 10: lantern.livekit.Call.OrdersEntry
+	(*Association_Channel)(nil), // 11: lantern.livekit.Association.Channel
+	(*Association_Chunk)(nil),   // 12: lantern.livekit.Association.Chunk
+	(*Audience)(nil),            // 13: lantern.livekit.Audience
+	(*UpdateSelf)(nil),          // 14: lantern.livekit.UpdateSelf
+	(*signalpb.Resume)(nil),     // 15: lantern.signal.Resume
+	(*AddTrack)(nil),            // 16: lantern.livekit.AddTrack
+	(*signalpb.Recalled)(nil),   // 17: lantern.signal.Recalled
 }
 var file_livekitpb_call_proto_depIdxs = []int32{
-	2,  // 0: lantern.livekit.Call.connections:type_name -> lantern.livekit.PeerConnection
-	5,  // 1: lantern.livekit.Call.publications:type_name -> lantern.livekit.Publication
-	6,  // 2: lantern.livekit.Call.placements:type_name -> lantern.livekit.Placement
-	11, // 3: lantern.livekit.Call.audience:type_name -> lantern.livekit.Audience
-	8,  // 4: lantern.livekit.Call.orders:type_name -> lantern.livekit.Call.OrdersEntry
-	1,  // 5: lantern.livekit.Call.restart:type_name -> lantern.livekit.Restart
-	12, // 6: lantern.livekit.PeerConnection.resume:type_name -> lantern.signal.Resume
-	3,  // 7: lantern.livekit.PeerConnection.records:type_name -> lantern.livekit.Records
-	4,  // 8: lantern.livekit.PeerConnection.association:type_name -> lantern.livekit.Association
-	9,  // 9: lantern.livekit.Association.channels:type_name -> lantern.livekit.Association.Channel
-	10, // 10: lantern.livekit.Association.outgoing:type_name -> lantern.livekit.Association.Chunk
-	10, // 11: lantern.livekit.Association.incoming:type_name -> lantern.livekit.Association.Chunk
-	13, // 12: lantern.livekit.Publication.add:type_name -> lantern.livekit.AddTrack
-	0,  // 13: lantern.livekit.Handover.call:type_name -> lantern.livekit.Call
-	14, // 14: lantern.livekit.Handover.sessions:type_name -> lantern.signal.Recalled
-	15, // 15: lantern.livekit.Handover.updates:type_name -> lantern.livekit.UpdateSelf
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	4,  // 0: lantern.livekit.Call.connections:type_name -> lantern.livekit.PeerConnection
+	7,  // 1: lantern.livekit.Call.publications:type_name -> lantern.livekit.Publication
+	8,  // 2: lantern.livekit.Call.placements:type_name -> lantern.livekit.Placement
+	13, // 3: lantern.livekit.Call.audience:type_name -> lantern.livekit.Audience
+	10, // 4: lantern.livekit.Call.orders:type_name -> lantern.livekit.Call.OrdersEntry
+	3,  // 5: lantern.livekit.Call.restart:type_name -> lantern.livekit.Restart
+	14, // 6: lantern.livekit.Call.updates:type_name -> lantern.livekit.UpdateSelf
+	1,  // 7: lantern.livekit.Call.choices:type_name -> lantern.livekit.Choices
+	8,  // 8: lantern.livekit.Call.reserved_sections:type_name -> lantern.livekit.Placement
+	2,  // 9: lantern.livekit.Call.told:type_name -> lantern.livekit.Told
+	12, // 10: lantern.livekit.Call.carried:type_name -> lantern.livekit.Association.Chunk
+	15, // 11: lantern.livekit.PeerConnection.resume:type_name -> lantern.signal.Resume
+	5,  // 12: lantern.livekit.PeerConnection.records:type_name -> lantern.livekit.Records
+	6,  // 13: lantern.livekit.PeerConnection.association:type_name -> lantern.livekit.Association
+	11, // 14: lantern.livekit.Association.channels:type_name -> lantern.livekit.Association.Channel
+	12, // 15: lantern.livekit.Association.outgoing:type_name -> lantern.livekit.Association.Chunk
+	12, // 16: lantern.livekit.Association.incoming:type_name -> lantern.livekit.Association.Chunk
+	16, // 17: lantern.livekit.Publication.add:type_name -> lantern.livekit.AddTrack
+	0,  // 18: lantern.livekit.Handover.call:type_name -> lantern.livekit.Call
+	17, // 19: lantern.livekit.Handover.sessions:type_name -> lantern.signal.Recalled
+	14, // 20: lantern.livekit.Handover.updates:type_name -> lantern.livekit.UpdateSelf
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_livekitpb_call_proto_init() }
@@ -1095,7 +1290,7 @@ func file_livekitpb_call_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_livekitpb_call_proto_rawDesc), len(file_livekitpb_call_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1616,7 +1616,12 @@ type Recalled struct {
 	// How many sessions the participant has, with the one that has asked.
 	Sessions uint32 `protobuf:"varint,6,opt,name=sessions,proto3" json:"sessions,omitempty"`
 	// No other session of hers has been sent an event after this position. It is 0 if that is not known.
-	FedThrough    uint64 `protobuf:"varint,7,opt,name=fed_through,json=fedThrough,proto3" json:"fed_through,omitempty"`
+	FedThrough uint64 `protobuf:"varint,7,opt,name=fed_through,json=fedThrough,proto3" json:"fed_through,omitempty"`
+	// By the last datagram for her, the positions through which her messages have been acknowledged, and sent whole. They are 0 if that is not known.
+	AcknowledgedThrough uint64 `protobuf:"varint,840,opt,name=acknowledged_through,json=acknowledgedThrough,proto3" json:"acknowledged_through,omitempty"`
+	SentThrough         uint64 `protobuf:"varint,841,opt,name=sent_through,json=sentThrough,proto3" json:"sent_through,omitempty"`
+	// For how long sent_through has stood still.
+	SentAgeMs     uint32 `protobuf:"varint,842,opt,name=sent_age_ms,json=sentAgeMs,proto3" json:"sent_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1696,6 +1701,27 @@ func (x *Recalled) GetSessions() uint32 {
 func (x *Recalled) GetFedThrough() uint64 {
 	if x != nil {
 		return x.FedThrough
+	}
+	return 0
+}
+
+func (x *Recalled) GetAcknowledgedThrough() uint64 {
+	if x != nil {
+		return x.AcknowledgedThrough
+	}
+	return 0
+}
+
+func (x *Recalled) GetSentThrough() uint64 {
+	if x != nil {
+		return x.SentThrough
+	}
+	return 0
+}
+
+func (x *Recalled) GetSentAgeMs() uint32 {
+	if x != nil {
+		return x.SentAgeMs
 	}
 	return 0
 }
@@ -3030,7 +3056,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\aConfirm\x12\x14\n" +
 	"\x05ssrcs\x18\x01 \x03(\rR\x05ssrcs\x12\x15\n" +
 	"\x05spent\x18\xd8\x04 \x03(\rR\x05spent\x12\x19\n" +
-	"\astandby\x18\xd9\x04 \x01(\x06R\astandby\"\xbf\x02\n" +
+	"\astandby\x18\xd9\x04 \x01(\x06R\astandby\"\xb8\x03\n" +
 	"\bRecalled\x12.\n" +
 	"\x06roster\x18\x01 \x01(\v2\x16.lantern.signal.RosterR\x06roster\x12/\n" +
 	"\x04self\x18\x02 \x01(\v2\x1b.lantern.signal.ParticipantR\x04self\x127\n" +
@@ -3039,7 +3065,10 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\acounter\x18\x05 \x01(\x04R\acounter\x12\x1a\n" +
 	"\bsessions\x18\x06 \x01(\rR\bsessions\x12\x1f\n" +
 	"\vfed_through\x18\a \x01(\x04R\n" +
-	"fedThrough\"\xd8\x01\n" +
+	"fedThrough\x122\n" +
+	"\x14acknowledged_through\x18\xc8\x06 \x01(\x04R\x13acknowledgedThrough\x12\"\n" +
+	"\fsent_through\x18\xc9\x06 \x01(\x04R\vsentThrough\x12\x1f\n" +
+	"\vsent_age_ms\x18\xca\x06 \x01(\rR\tsentAgeMs\"\xd8\x01\n" +
 	"\aRequest\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12\x1e\n" +
 	"\n" +
