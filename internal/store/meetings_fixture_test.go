@@ -95,7 +95,7 @@ func TestStoredMeetingsGiveTheAnswersThatTheyGave(t *testing.T) {
 				check(json.Unmarshal(must(fs.ReadFile(archive, "moments/"+file.Name())), &m))
 				m.compare(t, file.Name(), "log", decode(m.Log, &logpb.Log{}))
 				m.compare(t, file.Name(), "snapshot", decode(m.Snapshot, &logpb.Log{}))
-				if whole := decode(m.Log, &logpb.Log{}); whole.First == 1 && whole.Snapshot != nil {
+				if whole := decode(m.Log, &logpb.Log{}); whole.First == 1 && whole.Snapshot != nil && !wasHandedBack(whole) {
 					whole.Snapshot, whole.SnapshotPosition = nil, 0
 					m.compare(t, file.Name(), "log without its snapshot", whole)
 				}
@@ -109,6 +109,12 @@ func TestStoredMeetingsGiveTheAnswersThatTheyGave(t *testing.T) {
 			}
 		})
 	}
+}
+
+// wasHandedBack reports that a log's snapshot came from an owner whose store had lost it. Unlike the records, that vouches for no keys.
+func wasHandedBack(log *logpb.Log) bool {
+	later := log.Records[log.SnapshotPosition+1-log.First:]
+	return len(later) > 0 && later[0].GetClaim().GetCause() == logpb.Claim_CAUSE_RELEASED
 }
 
 func (m *moment) compare(t *testing.T, name, source string, log *logpb.Log) {
