@@ -60,6 +60,10 @@ const (
 	RenewedKeys = 7
 	// ScalableTracks lets one stream of VP9 carry all of a track's layers.
 	ScalableTracks = 7
+	// RestoreDates dates saved settings, deletions and readmissions, which a restore compares with its backup.
+	RestoreDates = 7
+	// RecorderClaim has a recorder's tokens say that they are one's, and of which version.
+	RecorderClaim = 7
 	// RunningTotals has tallies carry a session's whole count of bytes, and claims say when the last owner ran.
 	RunningTotals = 7
 	// ReservedBytes has an invitation hold space in the room's state.

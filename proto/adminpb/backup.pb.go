@@ -293,7 +293,11 @@ type Restored struct {
 	// Some shard that the backup has has lost all its disks since.
 	Lost bool `protobuf:"varint,6,opt,name=lost,proto3" json:"lost,omitempty"`
 	// Only in what the command prints.
-	From          *BackupContents `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
+	From *BackupContents `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
+	// The rooms of which something could not be restored.
+	Failed []*RestoreFailure `protobuf:"bytes,820,rep,name=failed,proto3" json:"failed,omitempty"`
+	// Only in a gateway's answer, in place of with_removals, since one room's may take several calls.
+	RemovalsIn    []string `protobuf:"bytes,821,rep,name=removals_in,json=removalsIn,proto3" json:"removals_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +374,81 @@ func (x *Restored) GetFrom() *BackupContents {
 	return nil
 }
 
+func (x *Restored) GetFailed() []*RestoreFailure {
+	if x != nil {
+		return x.Failed
+	}
+	return nil
+}
+
+func (x *Restored) GetRemovalsIn() []string {
+	if x != nil {
+		return x.RemovalsIn
+	}
+	return nil
+}
+
+type RestoreFailure struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Room   string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
+	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Another try may succeed.
+	Temporary     bool `protobuf:"varint,3,opt,name=temporary,proto3" json:"temporary,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreFailure) Reset() {
+	*x = RestoreFailure{}
+	mi := &file_adminpb_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreFailure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreFailure) ProtoMessage() {}
+
+func (x *RestoreFailure) ProtoReflect() protoreflect.Message {
+	mi := &file_adminpb_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreFailure.ProtoReflect.Descriptor instead.
+func (*RestoreFailure) Descriptor() ([]byte, []int) {
+	return file_adminpb_backup_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RestoreFailure) GetRoom() string {
+	if x != nil {
+		return x.Room
+	}
+	return ""
+}
+
+func (x *RestoreFailure) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *RestoreFailure) GetTemporary() bool {
+	if x != nil {
+		return x.Temporary
+	}
+	return false
+}
+
 type BackupContents struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// When its first part was read.
@@ -382,7 +461,7 @@ type BackupContents struct {
 
 func (x *BackupContents) Reset() {
 	*x = BackupContents{}
-	mi := &file_adminpb_backup_proto_msgTypes[5]
+	mi := &file_adminpb_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +473,7 @@ func (x *BackupContents) String() string {
 func (*BackupContents) ProtoMessage() {}
 
 func (x *BackupContents) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_backup_proto_msgTypes[5]
+	mi := &file_adminpb_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +486,7 @@ func (x *BackupContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupContents.ProtoReflect.Descriptor instead.
 func (*BackupContents) Descriptor() ([]byte, []int) {
-	return file_adminpb_backup_proto_rawDescGZIP(), []int{5}
+	return file_adminpb_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BackupContents) GetTaken() *timestamppb.Timestamp {
@@ -439,7 +518,7 @@ type BackupStored struct {
 
 func (x *BackupStored) Reset() {
 	*x = BackupStored{}
-	mi := &file_adminpb_backup_proto_msgTypes[6]
+	mi := &file_adminpb_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +530,7 @@ func (x *BackupStored) String() string {
 func (*BackupStored) ProtoMessage() {}
 
 func (x *BackupStored) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_backup_proto_msgTypes[6]
+	mi := &file_adminpb_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +543,7 @@ func (x *BackupStored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupStored.ProtoReflect.Descriptor instead.
 func (*BackupStored) Descriptor() ([]byte, []int) {
-	return file_adminpb_backup_proto_rawDescGZIP(), []int{6}
+	return file_adminpb_backup_proto_rawDescGZIP(), []int{7}
 }
 
 var File_adminpb_backup_proto protoreflect.FileDescriptor
@@ -490,14 +569,21 @@ const file_adminpb_backup_proto_rawDesc = "" +
 	"\aRestore\x123\n" +
 	"\x06source\x18\x01 \x01(\v2\x1b.lantern.admin.BackupSourceR\x06source\x12/\n" +
 	"\x05rooms\x18\x02 \x03(\v2\x19.lantern.admin.BackupRoomR\x05rooms\x12\x18\n" +
-	"\amissing\x18\x03 \x01(\bR\amissing\"\xbb\x01\n" +
+	"\amissing\x18\x03 \x01(\bR\amissing\"\x95\x02\n" +
 	"\bRestored\x12\x14\n" +
 	"\x05saved\x18\x01 \x01(\rR\x05saved\x12\x12\n" +
 	"\x04kept\x18\x02 \x03(\tR\x04kept\x12\x19\n" +
 	"\bleft_out\x18\x03 \x03(\tR\aleftOut\x12#\n" +
 	"\rwith_removals\x18\x04 \x01(\rR\fwithRemovals\x12\x12\n" +
 	"\x04lost\x18\x06 \x01(\bR\x04lost\x121\n" +
-	"\x04from\x18\x05 \x01(\v2\x1d.lantern.admin.BackupContentsR\x04from\"t\n" +
+	"\x04from\x18\x05 \x01(\v2\x1d.lantern.admin.BackupContentsR\x04from\x126\n" +
+	"\x06failed\x18\xb4\x06 \x03(\v2\x1d.lantern.admin.RestoreFailureR\x06failed\x12 \n" +
+	"\vremovals_in\x18\xb5\x06 \x03(\tR\n" +
+	"removalsIn\"Z\n" +
+	"\x0eRestoreFailure\x12\x12\n" +
+	"\x04room\x18\x01 \x01(\tR\x04room\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1c\n" +
+	"\ttemporary\x18\x03 \x01(\bR\ttemporary\"t\n" +
 	"\x0eBackupContents\x120\n" +
 	"\x05taken\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\rR\x05saved\x12\x1a\n" +
@@ -516,32 +602,34 @@ func file_adminpb_backup_proto_rawDescGZIP() []byte {
 	return file_adminpb_backup_proto_rawDescData
 }
 
-var file_adminpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_adminpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_adminpb_backup_proto_goTypes = []any{
 	(*BackupPart)(nil),            // 0: lantern.admin.BackupPart
 	(*BackupSource)(nil),          // 1: lantern.admin.BackupSource
 	(*BackupRoom)(nil),            // 2: lantern.admin.BackupRoom
 	(*Restore)(nil),               // 3: lantern.admin.Restore
 	(*Restored)(nil),              // 4: lantern.admin.Restored
-	(*BackupContents)(nil),        // 5: lantern.admin.BackupContents
-	(*BackupStored)(nil),          // 6: lantern.admin.BackupStored
-	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
-	(*SavedRoom)(nil),             // 8: lantern.admin.SavedRoom
+	(*RestoreFailure)(nil),        // 5: lantern.admin.RestoreFailure
+	(*BackupContents)(nil),        // 6: lantern.admin.BackupContents
+	(*BackupStored)(nil),          // 7: lantern.admin.BackupStored
+	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
+	(*SavedRoom)(nil),             // 9: lantern.admin.SavedRoom
 }
 var file_adminpb_backup_proto_depIdxs = []int32{
 	1, // 0: lantern.admin.BackupPart.source:type_name -> lantern.admin.BackupSource
 	2, // 1: lantern.admin.BackupPart.rooms:type_name -> lantern.admin.BackupRoom
-	7, // 2: lantern.admin.BackupSource.taken:type_name -> google.protobuf.Timestamp
-	8, // 3: lantern.admin.BackupRoom.saved:type_name -> lantern.admin.SavedRoom
+	8, // 2: lantern.admin.BackupSource.taken:type_name -> google.protobuf.Timestamp
+	9, // 3: lantern.admin.BackupRoom.saved:type_name -> lantern.admin.SavedRoom
 	1, // 4: lantern.admin.Restore.source:type_name -> lantern.admin.BackupSource
 	2, // 5: lantern.admin.Restore.rooms:type_name -> lantern.admin.BackupRoom
-	5, // 6: lantern.admin.Restored.from:type_name -> lantern.admin.BackupContents
-	7, // 7: lantern.admin.BackupContents.taken:type_name -> google.protobuf.Timestamp
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	6, // 6: lantern.admin.Restored.from:type_name -> lantern.admin.BackupContents
+	5, // 7: lantern.admin.Restored.failed:type_name -> lantern.admin.RestoreFailure
+	8, // 8: lantern.admin.BackupContents.taken:type_name -> google.protobuf.Timestamp
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_adminpb_backup_proto_init() }
@@ -556,7 +644,7 @@ func file_adminpb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_adminpb_backup_proto_rawDesc), len(file_adminpb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -95,6 +95,8 @@ const (
 	RestoreRooms_OUTCOME_HAS_LOG RestoreRooms_Outcome = 4
 	// The shard has the same settings, or they have expired.
 	RestoreRooms_OUTCOME_NOT_NEEDED RestoreRooms_Outcome = 5
+	// Saved rooms take all the space that the shard has for them.
+	RestoreRooms_OUTCOME_FULL RestoreRooms_Outcome = 6
 )
 
 // Enum value maps for RestoreRooms_Outcome.
@@ -106,6 +108,7 @@ var (
 		3: "OUTCOME_LEFT_OUT",
 		4: "OUTCOME_HAS_LOG",
 		5: "OUTCOME_NOT_NEEDED",
+		6: "OUTCOME_FULL",
 	}
 	RestoreRooms_Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED": 0,
@@ -114,6 +117,7 @@ var (
 		"OUTCOME_LEFT_OUT":    3,
 		"OUTCOME_HAS_LOG":     4,
 		"OUTCOME_NOT_NEEDED":  5,
+		"OUTCOME_FULL":        6,
 	}
 )
 
@@ -3681,7 +3685,9 @@ type Locate struct {
 	// With wake: the call deletes nothing, so the log can only take space.
 	WakeKeeps bool `protobuf:"varint,121,opt,name=wake_keeps,json=wakeKeeps,proto3" json:"wake_keeps,omitempty"`
 	// With wake_keeps: the call does not lock the room either.
-	WakeCanWait   bool `protobuf:"varint,122,opt,name=wake_can_wait,json=wakeCanWait,proto3" json:"wake_can_wait,omitempty"`
+	WakeCanWait bool `protobuf:"varint,122,opt,name=wake_can_wait,json=wakeCanWait,proto3" json:"wake_can_wait,omitempty"`
+	// If the room has no log, make one in which no meeting runs, even if it is not saved. From version 7.
+	Idle          bool `protobuf:"varint,820,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3779,6 +3785,13 @@ func (x *Locate) GetWakeCanWait() bool {
 	return false
 }
 
+func (x *Locate) GetIdle() bool {
+	if x != nil {
+		return x.Idle
+	}
+	return false
+}
+
 // Read returns a room's log from a position, or from the oldest one kept. With the
 // snapshot it begins no later than the record after that.
 type Read struct {
@@ -3861,7 +3874,9 @@ type Inspect struct {
 	// With vacancies: asks for those of these agents, and not of recorders.
 	AgentSearches []*AgentVacancy `protobuf:"bytes,161,rep,name=agent_searches,json=agentSearches,proto3" json:"agent_searches,omitempty"`
 	// Adds to with_rooms the logs in which no meeting is running. From version 6.
-	WithEnded     bool `protobuf:"varint,700,opt,name=with_ended,json=withEnded,proto3" json:"with_ended,omitempty"`
+	WithEnded bool `protobuf:"varint,700,opt,name=with_ended,json=withEnded,proto3" json:"with_ended,omitempty"`
+	// Asks for nothing, and names a recorder of an older build that has just called the gateway.
+	OlderRecorder string `protobuf:"bytes,820,opt,name=older_recorder,json=olderRecorder,proto3" json:"older_recorder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3931,6 +3946,13 @@ func (x *Inspect) GetWithEnded() bool {
 	return false
 }
 
+func (x *Inspect) GetOlderRecorder() string {
+	if x != nil {
+		return x.OlderRecorder
+	}
+	return ""
+}
+
 // RestoreRooms offers some saved rooms of a backup, whose names have one chain of shards. From version 6.
 type RestoreRooms struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3940,7 +3962,8 @@ type RestoreRooms struct {
 	// That shard has since lost all its disks.
 	Lost bool `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
 	// Missing rooms are wanted even if it has not.
-	Missing       bool `protobuf:"varint,4,opt,name=missing,proto3" json:"missing,omitempty"`
+	Missing       bool          `protobuf:"varint,4,opt,name=missing,proto3" json:"missing,omitempty"`
+	Basis         *RestoreBasis `protobuf:"bytes,820,opt,name=basis,proto3" json:"basis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4001,6 +4024,13 @@ func (x *RestoreRooms) GetMissing() bool {
 		return x.Missing
 	}
 	return false
+}
+
+func (x *RestoreRooms) GetBasis() *RestoreBasis {
+	if x != nil {
+		return x.Basis
+	}
+	return nil
 }
 
 // Drain moves every room off a worker and keeps new ones away, or undoes that.
@@ -5127,7 +5157,7 @@ var File_clusterpb_store_proto protoreflect.FileDescriptor
 
 const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x15clusterpb/agent.proto\x1a\x18clusterpb/liveness.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\xb6\x0e\n" +
+	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x15clusterpb/agent.proto\x1a\x18clusterpb/liveness.proto\x1a\x17clusterpb/restore.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\xb6\x0e\n" +
 	"\aToStore\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x17\n" +
 	"\atime_us\x18\x11 \x01(\x03R\x06timeUs\x12\x10\n" +
@@ -5404,7 +5434,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\tOwnership\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06worker\x18\x03 \x01(\x06R\x06worker\"\x95\x02\n" +
+	"\x06worker\x18\x03 \x01(\x06R\x06worker\"\xaa\x02\n" +
 	"\x06Locate\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x16\n" +
 	"\x06create\x18\x02 \x01(\bR\x06create\x12#\n" +
@@ -5417,12 +5447,13 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04wake\x18x \x01(\bR\x04wake\x12\x1d\n" +
 	"\n" +
 	"wake_keeps\x18y \x01(\bR\twakeKeeps\x12\"\n" +
-	"\rwake_can_wait\x18z \x01(\bR\vwakeCanWait\"|\n" +
+	"\rwake_can_wait\x18z \x01(\bR\vwakeCanWait\x12\x13\n" +
+	"\x04idle\x18\xb4\x06 \x01(\bR\x04idle\"|\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12#\n" +
 	"\rwith_snapshot\x18\x03 \x01(\bR\fwithSnapshot\x12'\n" +
-	"\x0fwithout_history\x18\x04 \x01(\bR\x0ewithoutHistory\"\xe1\x01\n" +
+	"\x0fwithout_history\x18\x04 \x01(\bR\x0ewithoutHistory\"\x89\x02\n" +
 	"\aInspect\x12\x1d\n" +
 	"\n" +
 	"with_rooms\x18\x01 \x01(\bR\twithRooms\x12\"\n" +
@@ -5431,20 +5462,23 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\tvacancies\x18\xa0\x01 \x01(\bR\tvacancies\x12E\n" +
 	"\x0eagent_searches\x18\xa1\x01 \x03(\v2\x1d.lantern.cluster.AgentVacancyR\ragentSearches\x12\x1e\n" +
 	"\n" +
-	"with_ended\x18\xbc\x05 \x01(\bR\twithEndedB\r\n" +
-	"\v_saved_from\"\x96\x02\n" +
+	"with_ended\x18\xbc\x05 \x01(\bR\twithEnded\x12&\n" +
+	"\x0eolder_recorder\x18\xb4\x06 \x01(\tR\rolderRecorderB\r\n" +
+	"\v_saved_from\"\xde\x02\n" +
 	"\fRestoreRooms\x120\n" +
 	"\x05rooms\x18\x01 \x03(\v2\x1a.lantern.cluster.SavedRoomR\x05rooms\x12\x19\n" +
 	"\btaken_us\x18\x02 \x01(\x03R\atakenUs\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\bR\x04lost\x12\x18\n" +
-	"\amissing\x18\x04 \x01(\bR\amissing\"\x8a\x01\n" +
+	"\amissing\x18\x04 \x01(\bR\amissing\x124\n" +
+	"\x05basis\x18\xb4\x06 \x01(\v2\x1d.lantern.cluster.RestoreBasisR\x05basis\"\x9c\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOUTCOME_SAVED\x10\x01\x12\x10\n" +
 	"\fOUTCOME_KEPT\x10\x02\x12\x14\n" +
 	"\x10OUTCOME_LEFT_OUT\x10\x03\x12\x13\n" +
 	"\x0fOUTCOME_HAS_LOG\x10\x04\x12\x16\n" +
-	"\x12OUTCOME_NOT_NEEDED\x10\x05\"i\n" +
+	"\x12OUTCOME_NOT_NEEDED\x10\x05\x12\x10\n" +
+	"\fOUTCOME_FULL\x10\x06\"i\n" +
 	"\x05Drain\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x06R\x06worker\x12\x12\n" +
 	"\x04undo\x18\x02 \x01(\bR\x04undo\x12\x16\n" +
@@ -5634,6 +5668,7 @@ var file_clusterpb_store_proto_goTypes = []any{
 	(*logpb.Record)(nil),      // 68: lantern.log.Record
 	(*logpb.Claim)(nil),       // 69: lantern.log.Claim
 	(*logpb.Timeline)(nil),    // 70: lantern.log.Timeline
+	(*RestoreBasis)(nil),      // 71: lantern.cluster.RestoreBasis
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
 	4,  // 0: lantern.cluster.ToStore.attempt:type_name -> lantern.cluster.Attempt
@@ -5711,30 +5746,31 @@ var file_clusterpb_store_proto_depIdxs = []int32{
 	34, // 72: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
 	58, // 73: lantern.cluster.Inspect.agent_searches:type_name -> lantern.cluster.AgentVacancy
 	47, // 74: lantern.cluster.RestoreRooms.rooms:type_name -> lantern.cluster.SavedRoom
-	62, // 75: lantern.cluster.StartList.list:type_name -> lantern.log.ShardList
-	2,  // 76: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	69, // 77: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	65, // 78: lantern.cluster.Reply.log:type_name -> lantern.log.Log
-	49, // 79: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
-	47, // 80: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
-	44, // 81: lantern.cluster.Reply.clearance:type_name -> lantern.cluster.Clearance
-	1,  // 82: lantern.cluster.Reply.restored:type_name -> lantern.cluster.RestoreRooms.Outcome
-	66, // 83: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
-	50, // 84: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
-	51, // 85: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	52, // 86: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
-	62, // 87: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
-	47, // 88: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
-	58, // 89: lantern.cluster.Shard.agent_vacancies:type_name -> lantern.cluster.AgentVacancy
-	62, // 90: lantern.cluster.Shard.offered_list:type_name -> lantern.log.ShardList
-	10, // 91: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	53, // 92: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	69, // 93: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	94, // [94:94] is the sub-list for method output_type
-	94, // [94:94] is the sub-list for method input_type
-	94, // [94:94] is the sub-list for extension type_name
-	94, // [94:94] is the sub-list for extension extendee
-	0,  // [0:94] is the sub-list for field type_name
+	71, // 75: lantern.cluster.RestoreRooms.basis:type_name -> lantern.cluster.RestoreBasis
+	62, // 76: lantern.cluster.StartList.list:type_name -> lantern.log.ShardList
+	2,  // 77: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
+	69, // 78: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	65, // 79: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	49, // 80: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
+	47, // 81: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
+	44, // 82: lantern.cluster.Reply.clearance:type_name -> lantern.cluster.Clearance
+	1,  // 83: lantern.cluster.Reply.restored:type_name -> lantern.cluster.RestoreRooms.Outcome
+	66, // 84: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
+	50, // 85: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
+	51, // 86: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
+	52, // 87: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	62, // 88: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
+	47, // 89: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
+	58, // 90: lantern.cluster.Shard.agent_vacancies:type_name -> lantern.cluster.AgentVacancy
+	62, // 91: lantern.cluster.Shard.offered_list:type_name -> lantern.log.ShardList
+	10, // 92: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	53, // 93: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	69, // 94: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	95, // [95:95] is the sub-list for method output_type
+	95, // [95:95] is the sub-list for method input_type
+	95, // [95:95] is the sub-list for extension type_name
+	95, // [95:95] is the sub-list for extension extendee
+	0,  // [0:95] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -5744,6 +5780,7 @@ func file_clusterpb_store_proto_init() {
 	}
 	file_clusterpb_agent_proto_init()
 	file_clusterpb_liveness_proto_init()
+	file_clusterpb_restore_proto_init()
 	file_clusterpb_store_proto_msgTypes[0].OneofWrappers = []any{
 		(*ToStore_Hello)(nil),
 		(*ToStore_Heartbeat)(nil),

@@ -2046,6 +2046,8 @@ type Command struct {
 	Dispatching *Dispatching `protobuf:"bytes,162,opt,name=dispatching,proto3" json:"dispatching,omitempty"`
 	// In place of a change. From version 6.
 	Restore *RestoreLog `protobuf:"bytes,700,opt,name=restore,proto3" json:"restore,omitempty"`
+	// With delete: as Saving.remember.
+	RememberDeletion bool `protobuf:"varint,820,opt,name=remember_deletion,json=rememberDeletion,proto3" json:"remember_deletion,omitempty"`
 	// As in Admission.
 	ClockSkewUs int64 `protobuf:"zigzag64,701,opt,name=clock_skew_us,json=clockSkewUs,proto3" json:"clock_skew_us,omitempty"`
 	// Each of these is in place of a change. The first is for the room that people go to, and the second for the one that they leave. From version 6.
@@ -2246,6 +2248,13 @@ func (x *Command) GetRestore() *RestoreLog {
 	return nil
 }
 
+func (x *Command) GetRememberDeletion() bool {
+	if x != nil {
+		return x.RememberDeletion
+	}
+	return false
+}
+
 func (x *Command) GetClockSkewUs() int64 {
 	if x != nil {
 		return x.ClockSkewUs
@@ -2275,7 +2284,8 @@ type RestoreLog struct {
 	Saved    *logpb.Saved     `protobuf:"bytes,2,opt,name=saved,proto3" json:"saved,omitempty"`
 	Removals []*logpb.Removal `protobuf:"bytes,3,rep,name=removals,proto3" json:"removals,omitempty"`
 	// As in RestoreRooms. Saved settings are replaced if nobody has configured the room since then.
-	TakenUs       int64 `protobuf:"varint,4,opt,name=taken_us,json=takenUs,proto3" json:"taken_us,omitempty"`
+	TakenUs       int64         `protobuf:"varint,4,opt,name=taken_us,json=takenUs,proto3" json:"taken_us,omitempty"`
+	Basis         *RestoreBasis `protobuf:"bytes,820,opt,name=basis,proto3" json:"basis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2336,6 +2346,13 @@ func (x *RestoreLog) GetTakenUs() int64 {
 		return x.TakenUs
 	}
 	return 0
+}
+
+func (x *RestoreLog) GetBasis() *RestoreBasis {
+	if x != nil {
+		return x.Basis
+	}
+	return nil
 }
 
 type Invite_Mover struct {
@@ -2412,7 +2429,7 @@ var File_clusterpb_worker_proto protoreflect.FileDescriptor
 
 const file_clusterpb_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x16clusterpb/worker.proto\x12\x0flantern.cluster\x1a\x17adminpb/recording.proto\x1a\x15clusterpb/agent.proto\x1a\x17clusterpb/handoff.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xc4\x05\n" +
+	"\x16clusterpb/worker.proto\x12\x0flantern.cluster\x1a\x17adminpb/recording.proto\x1a\x15clusterpb/agent.proto\x1a\x17clusterpb/handoff.proto\x1a\x17clusterpb/restore.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xc4\x05\n" +
 	"\bToWorker\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x121\n" +
 	"\x06attach\x18\x02 \x01(\v2\x17.lantern.cluster.AttachH\x00R\x06attach\x121\n" +
@@ -2576,7 +2593,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x03ask\x18\x01 \x01(\bR\x03ask\"<\n" +
 	"\bDelivery\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
-	"\x05event\x18\x02 \x01(\fR\x05event\"\xf1\a\n" +
+	"\x05event\x18\x02 \x01(\fR\x05event\"\x9f\b\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
@@ -2601,18 +2618,20 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x0frecorder_report\x18\xa0\x01 \x01(\v2\x1d.lantern.admin.RecorderReportR\x0erecorderReport\x12@\n" +
 	"\fagent_report\x18\xa1\x01 \x01(\v2\x1c.lantern.cluster.AgentReportR\vagentReport\x12?\n" +
 	"\vdispatching\x18\xa2\x01 \x01(\v2\x1c.lantern.cluster.DispatchingR\vdispatching\x126\n" +
-	"\arestore\x18\xbc\x05 \x01(\v2\x1b.lantern.cluster.RestoreLogR\arestore\x12#\n" +
+	"\arestore\x18\xbc\x05 \x01(\v2\x1b.lantern.cluster.RestoreLogR\arestore\x12,\n" +
+	"\x11remember_deletion\x18\xb4\x06 \x01(\bR\x10rememberDeletion\x12#\n" +
 	"\rclock_skew_us\x18\xbd\x05 \x01(\x12R\vclockSkewUs\x120\n" +
 	"\x06invite\x18\xbe\x05 \x01(\v2\x17.lantern.cluster.InviteR\x06invite\x123\n" +
 	"\ainvited\x18\xbf\x05 \x01(\v2\x18.lantern.cluster.InvitedR\ainvitedB\v\n" +
 	"\t_metadataB\x10\n" +
-	"\x0e_expected_sizeJ\x06\b\xb4\x01\x10\xb5\x01J\x06\b\xb5\x01\x10\xb6\x01\"\x9a\x01\n" +
+	"\x0e_expected_sizeJ\x06\b\xb4\x01\x10\xb5\x01J\x06\b\xb5\x01\x10\xb6\x01\"\xd0\x01\n" +
 	"\n" +
 	"RestoreLog\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x03R\x05logId\x12(\n" +
 	"\x05saved\x18\x02 \x01(\v2\x12.lantern.log.SavedR\x05saved\x120\n" +
 	"\bremovals\x18\x03 \x03(\v2\x14.lantern.log.RemovalR\bremovals\x12\x19\n" +
-	"\btaken_us\x18\x04 \x01(\x03R\atakenUsB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
+	"\btaken_us\x18\x04 \x01(\x03R\atakenUs\x124\n" +
+	"\x05basis\x18\xb4\x06 \x01(\v2\x1d.lantern.cluster.RestoreBasisR\x05basisB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_worker_proto_rawDescOnce sync.Once
@@ -2677,6 +2696,7 @@ var file_clusterpb_worker_proto_goTypes = []any{
 	(*Dispatching)(nil),            // 46: lantern.cluster.Dispatching
 	(*logpb.Saved)(nil),            // 47: lantern.log.Saved
 	(*logpb.Removal)(nil),          // 48: lantern.log.Removal
+	(*RestoreBasis)(nil),           // 49: lantern.cluster.RestoreBasis
 }
 var file_clusterpb_worker_proto_depIdxs = []int32{
 	7,  // 0: lantern.cluster.ToWorker.attach:type_name -> lantern.cluster.Attach
@@ -2732,13 +2752,14 @@ var file_clusterpb_worker_proto_depIdxs = []int32{
 	3,  // 50: lantern.cluster.Command.invited:type_name -> lantern.cluster.Invited
 	47, // 51: lantern.cluster.RestoreLog.saved:type_name -> lantern.log.Saved
 	48, // 52: lantern.cluster.RestoreLog.removals:type_name -> lantern.log.Removal
-	37, // 53: lantern.cluster.Invite.Mover.grants:type_name -> lantern.signal.Grants
-	29, // 54: lantern.cluster.Invite.Mover.transfer_token:type_name -> lantern.log.TransferToken
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	49, // 53: lantern.cluster.RestoreLog.basis:type_name -> lantern.cluster.RestoreBasis
+	37, // 54: lantern.cluster.Invite.Mover.grants:type_name -> lantern.signal.Grants
+	29, // 55: lantern.cluster.Invite.Mover.transfer_token:type_name -> lantern.log.TransferToken
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_worker_proto_init() }
@@ -2748,6 +2769,7 @@ func file_clusterpb_worker_proto_init() {
 	}
 	file_clusterpb_agent_proto_init()
 	file_clusterpb_handoff_proto_init()
+	file_clusterpb_restore_proto_init()
 	file_clusterpb_worker_proto_msgTypes[0].OneofWrappers = []any{
 		(*ToWorker_Attach)(nil),
 		(*ToWorker_Detach)(nil),

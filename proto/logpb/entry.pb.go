@@ -152,6 +152,10 @@ type Entry struct {
 	Saving *Saving `protobuf:"bytes,120,opt,name=saving,proto3" json:"saving,omitempty"`
 	// The admin API asked that nothing of this meeting be saved. From version 4.
 	Temporary bool `protobuf:"varint,121,opt,name=temporary,proto3" json:"temporary,omitempty"`
+	// The entry's settings are from a backup that was taken then, in microseconds since 1970. From version 7.
+	BackupTakenUs int64 `protobuf:"varint,820,opt,name=backup_taken_us,json=backupTakenUs,proto3" json:"backup_taken_us,omitempty"`
+	// A caller has set the saved settings to what they were. From version 7.
+	ConfirmsSaved bool `protobuf:"varint,821,opt,name=confirms_saved,json=confirmsSaved,proto3" json:"confirms_saved,omitempty"`
 	// Set only by a worker whose webhooks have another product's format. No decision depends on it.
 	Scene *Scene `protobuf:"bytes,161,opt,name=scene,proto3" json:"scene,omitempty"`
 	// Replaces the number of people who are announced for the meeting. From version 5.
@@ -570,6 +574,20 @@ func (x *Entry) GetTemporary() bool {
 	return false
 }
 
+func (x *Entry) GetBackupTakenUs() int64 {
+	if x != nil {
+		return x.BackupTakenUs
+	}
+	return 0
+}
+
+func (x *Entry) GetConfirmsSaved() bool {
+	if x != nil {
+		return x.ConfirmsSaved
+	}
+	return false
+}
+
 func (x *Entry) GetScene() *Scene {
 	if x != nil {
 		return x.Scene
@@ -717,7 +735,7 @@ type Entry_EmptyS struct {
 }
 
 type Entry_Restored struct {
-	// From a backup. Each holds unless its identity has a removal. From version 6.
+	// From a backup. Each replaces its identity's removal, or in version 6 holds only if that has none.
 	Restored *Removals `protobuf:"bytes,700,opt,name=restored,proto3,oneof"`
 }
 
@@ -1969,7 +1987,13 @@ type Timeline struct {
 	// Somebody set a policy, metadata or saved settings, or made the meeting temporary.
 	Configured *Moment `protobuf:"bytes,4,opt,name=configured,proto3" json:"configured,omitempty"`
 	// When the timeline began, on the room's clock. It knows of no meeting before that.
-	SinceUs       int64 `protobuf:"varint,232,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`
+	SinceUs int64 `protobuf:"varint,232,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`
+	// The saved settings were last set or deleted.
+	SavedUs int64 `protobuf:"varint,820,opt,name=saved_us,json=savedUs,proto3" json:"saved_us,omitempty"`
+	// They are from a backup, and saved_us is when that was taken.
+	Restored bool `protobuf:"varint,821,opt,name=restored,proto3" json:"restored,omitempty"`
+	// Somebody last set the running meeting's policy.
+	PolicyUs      int64 `protobuf:"varint,822,opt,name=policy_us,json=policyUs,proto3" json:"policy_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2039,6 +2063,27 @@ func (x *Timeline) GetSinceUs() int64 {
 	return 0
 }
 
+func (x *Timeline) GetSavedUs() int64 {
+	if x != nil {
+		return x.SavedUs
+	}
+	return 0
+}
+
+func (x *Timeline) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
+}
+
+func (x *Timeline) GetPolicyUs() int64 {
+	if x != nil {
+		return x.PolicyUs
+	}
+	return 0
+}
+
 type Moment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if it was in an earlier log.
@@ -2098,7 +2143,9 @@ type Saving struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Saved *Saved                 `protobuf:"bytes,1,opt,name=saved,proto3" json:"saved,omitempty"`
 	// With the entry that opens a log: when the room's last log went, in microseconds since 1970. Its last meeting had ended by then.
-	IdleSinceUs   int64 `protobuf:"varint,2,opt,name=idle_since_us,json=idleSinceUs,proto3" json:"idle_since_us,omitempty"`
+	IdleSinceUs int64 `protobuf:"varint,2,opt,name=idle_since_us,json=idleSinceUs,proto3" json:"idle_since_us,omitempty"`
+	// With a deletion: a restore may yet come, so the store must remember it. From version 7.
+	Remember      bool `protobuf:"varint,820,opt,name=remember,proto3" json:"remember,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2145,6 +2192,13 @@ func (x *Saving) GetIdleSinceUs() int64 {
 		return x.IdleSinceUs
 	}
 	return 0
+}
+
+func (x *Saving) GetRemember() bool {
+	if x != nil {
+		return x.Remember
+	}
+	return false
 }
 
 // EndedSession is what it takes to send a participant who is out the rest of its feed. The fields are as in Member.
@@ -3896,6 +3950,8 @@ type State struct {
 	Interrupted bool `protobuf:"varint,15,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
 	// By identity.
 	Removals []*Removal `protobuf:"bytes,16,rep,name=removals,proto3" json:"removals,omitempty"`
+	// The readmissions that no restore may undo, oldest first. Each has the times of a removal at that moment, and bars nobody. From version 7.
+	Readmissions []*Removal `protobuf:"bytes,820,rep,name=readmissions,proto3" json:"readmissions,omitempty"`
 	// Until when an admin command may be repeated, in microseconds since 1970.
 	RepeatableUntilUs int64  `protobuf:"varint,17,opt,name=repeatable_until_us,json=repeatableUntilUs,proto3" json:"repeatable_until_us,omitempty"`
 	WebhooksLost      uint64 `protobuf:"varint,18,opt,name=webhooks_lost,json=webhooksLost,proto3" json:"webhooks_lost,omitempty"`
@@ -4123,6 +4179,13 @@ func (x *State) GetInterrupted() bool {
 func (x *State) GetRemovals() []*Removal {
 	if x != nil {
 		return x.Removals
+	}
+	return nil
+}
+
+func (x *State) GetReadmissions() []*Removal {
+	if x != nil {
+		return x.Readmissions
 	}
 	return nil
 }
@@ -5299,7 +5362,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13adminpb/agent.proto\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xb4\x10\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13adminpb/agent.proto\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\x85\x11\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -5350,7 +5413,9 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\atime_us\x18\n" +
 	" \x01(\x03R\x06timeUs\x12+\n" +
 	"\x06saving\x18x \x01(\v2\x13.lantern.log.SavingR\x06saving\x12\x1c\n" +
-	"\ttemporary\x18y \x01(\bR\ttemporary\x12)\n" +
+	"\ttemporary\x18y \x01(\bR\ttemporary\x12'\n" +
+	"\x0fbackup_taken_us\x18\xb4\x06 \x01(\x03R\rbackupTakenUs\x12&\n" +
+	"\x0econfirms_saved\x18\xb5\x06 \x01(\bR\rconfirmsSaved\x12)\n" +
 	"\x05scene\x18\xa1\x01 \x01(\v2\x12.lantern.log.SceneR\x05scene\x12)\n" +
 	"\rexpected_size\x18\x88\x04 \x01(\rH\x01R\fexpectedSize\x88\x01\x01B\b\n" +
 	"\x06detailB\x10\n" +
@@ -5475,7 +5540,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\bmetadata\x18\x01 \x01(\tR\bmetadata\x12.\n" +
 	"\x06policy\x18\x02 \x01(\v2\x16.lantern.signal.PolicyR\x06policy\x12#\n" +
 	"\rexpected_size\x18\x03 \x01(\rR\fexpectedSize\x121\n" +
-	"\btimeline\x18\x04 \x01(\v2\x15.lantern.log.TimelineR\btimeline\"\xf6\x01\n" +
+	"\btimeline\x18\x04 \x01(\v2\x15.lantern.log.TimelineR\btimeline\"\xcd\x02\n" +
 	"\bTimeline\x12-\n" +
 	"\astarted\x18\x01 \x01(\v2\x13.lantern.log.MomentR\astarted\x12/\n" +
 	"\bdetached\x18\x02 \x01(\v2\x13.lantern.log.MomentR\bdetached\x12)\n" +
@@ -5483,13 +5548,17 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"configured\x18\x04 \x01(\v2\x13.lantern.log.MomentR\n" +
 	"configured\x12\x1a\n" +
-	"\bsince_us\x18\xe8\x01 \x01(\x03R\asinceUsJ\x06\b\xe6\x01\x10\xe7\x01J\x06\b\xe7\x01\x10\xe8\x01\"=\n" +
+	"\bsince_us\x18\xe8\x01 \x01(\x03R\asinceUs\x12\x1a\n" +
+	"\bsaved_us\x18\xb4\x06 \x01(\x03R\asavedUs\x12\x1b\n" +
+	"\brestored\x18\xb5\x06 \x01(\bR\brestored\x12\x1c\n" +
+	"\tpolicy_us\x18\xb6\x06 \x01(\x03R\bpolicyUsJ\x06\b\xe6\x01\x10\xe7\x01J\x06\b\xe7\x01\x10\xe8\x01\"=\n" +
 	"\x06Moment\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
-	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\"V\n" +
+	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\"s\n" +
 	"\x06Saving\x12(\n" +
 	"\x05saved\x18\x01 \x01(\v2\x12.lantern.log.SavedR\x05saved\x12\"\n" +
-	"\ridle_since_us\x18\x02 \x01(\x03R\vidleSinceUs\"\xfa\x01\n" +
+	"\ridle_since_us\x18\x02 \x01(\x03R\vidleSinceUs\x12\x1b\n" +
+	"\bremember\x18\xb4\x06 \x01(\bR\bremember\"\xfa\x01\n" +
 	"\fEndedSession\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x1f\n" +
 	"\vsecret_hash\x18\x02 \x01(\fR\n" +
@@ -5664,7 +5733,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"stopped_us\x18# \x01(\x03R\tstoppedUs\x12\x1f\n" +
 	"\vfirst_index\x18$ \x01(\x04R\n" +
 	"firstIndex\x12&\n" +
-	"\x0fclock_offset_us\x18% \x01(\x03R\rclockOffsetUs\"\xd4\x11\n" +
+	"\x0fclock_offset_us\x18% \x01(\x03R\rclockOffsetUs\"\x8f\x12\n" +
 	"\x05State\x12:\n" +
 	"\vinvitations\x18\xbc\x05 \x03(\v2\x17.lantern.log.InvitationR\vinvitations\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
@@ -5689,7 +5758,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"end_reason\x18\x0e \x01(\x0e2\x1a.lantern.signal.End.ReasonR\tendReason\x12 \n" +
 	"\vinterrupted\x18\x0f \x01(\bR\vinterrupted\x120\n" +
-	"\bremovals\x18\x10 \x03(\v2\x14.lantern.log.RemovalR\bremovals\x12.\n" +
+	"\bremovals\x18\x10 \x03(\v2\x14.lantern.log.RemovalR\bremovals\x129\n" +
+	"\freadmissions\x18\xb4\x06 \x03(\v2\x14.lantern.log.RemovalR\freadmissions\x12.\n" +
 	"\x13repeatable_until_us\x18\x11 \x01(\x03R\x11repeatableUntilUs\x12#\n" +
 	"\rwebhooks_lost\x18\x12 \x01(\x04R\fwebhooksLost\x12D\n" +
 	"\x11recently_departed\x18\x13 \x03(\v2 .lantern.log.DepartedParticipantR\aformers\x12.\n" +
@@ -6003,53 +6073,54 @@ var file_logpb_entry_proto_depIdxs = []int32{
 	43,  // 71: lantern.log.State.commands:type_name -> lantern.log.Command
 	64,  // 72: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
 	41,  // 73: lantern.log.State.removals:type_name -> lantern.log.Removal
-	40,  // 74: lantern.log.State.recently_departed:type_name -> lantern.log.DepartedParticipant
-	60,  // 75: lantern.log.State.policy:type_name -> lantern.signal.Policy
-	27,  // 76: lantern.log.State.guests:type_name -> lantern.log.Guest
-	19,  // 77: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
-	39,  // 78: lantern.log.State.breaks:type_name -> lantern.log.Break
-	40,  // 79: lantern.log.State.decided:type_name -> lantern.log.DepartedParticipant
-	62,  // 80: lantern.log.State.returning:type_name -> lantern.signal.Guest
-	38,  // 81: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
-	40,  // 82: lantern.log.State.earlier_departed:type_name -> lantern.log.DepartedParticipant
-	37,  // 83: lantern.log.State.tenures:type_name -> lantern.log.Tenure
-	40,  // 84: lantern.log.State.continued:type_name -> lantern.log.DepartedParticipant
-	14,  // 85: lantern.log.State.saved:type_name -> lantern.log.Saved
-	11,  // 86: lantern.log.State.recordings:type_name -> lantern.log.Recording
-	12,  // 87: lantern.log.State.agents:type_name -> lantern.log.Agents
-	4,   // 88: lantern.log.State.transfer_tokens:type_name -> lantern.log.KeptTransferToken
-	28,  // 89: lantern.log.State.session_exits:type_name -> lantern.log.Exit
-	28,  // 90: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
-	15,  // 91: lantern.log.State.timeline:type_name -> lantern.log.Timeline
-	52,  // 92: lantern.log.State.last_summaries:type_name -> lantern.signal.Summary
-	65,  // 93: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
-	47,  // 94: lantern.log.DepartedParticipant.admin_attributes:type_name -> lantern.log.DepartedParticipant.AdminAttributesEntry
-	24,  // 95: lantern.log.DepartedParticipant.override:type_name -> lantern.log.Override
-	66,  // 96: lantern.log.DepartedParticipant.silenced:type_name -> lantern.signal.Source
-	54,  // 97: lantern.log.DepartedParticipant.grants:type_name -> lantern.signal.Grants
-	53,  // 98: lantern.log.DepartedParticipant.rejoined_as:type_name -> lantern.signal.Participant
-	48,  // 99: lantern.log.DepartedParticipant.attribute_overrides:type_name -> lantern.log.DepartedParticipant.AttributeOverridesEntry
-	41,  // 100: lantern.log.Removals.removals:type_name -> lantern.log.Removal
-	50,  // 101: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	53,  // 102: lantern.log.Member.rejoined_as:type_name -> lantern.signal.Participant
-	53,  // 103: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	23,  // 104: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	67,  // 105: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	31,  // 106: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	24,  // 107: lantern.log.Member.override:type_name -> lantern.log.Override
-	66,  // 108: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	66,  // 109: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	31,  // 110: lantern.log.Member.outlasting:type_name -> lantern.log.Progress
-	68,  // 111: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
-	8,   // 112: lantern.log.Member.tally:type_name -> lantern.log.Tally
-	49,  // 113: lantern.log.Member.attribute_overrides:type_name -> lantern.log.Member.AttributeOverridesEntry
-	26,  // 114: lantern.log.DepartedParticipant.AttributeOverridesEntry.value:type_name -> lantern.log.AttributeOverride
-	26,  // 115: lantern.log.Member.AttributeOverridesEntry.value:type_name -> lantern.log.AttributeOverride
-	116, // [116:116] is the sub-list for method output_type
-	116, // [116:116] is the sub-list for method input_type
-	116, // [116:116] is the sub-list for extension type_name
-	116, // [116:116] is the sub-list for extension extendee
-	0,   // [0:116] is the sub-list for field type_name
+	41,  // 74: lantern.log.State.readmissions:type_name -> lantern.log.Removal
+	40,  // 75: lantern.log.State.recently_departed:type_name -> lantern.log.DepartedParticipant
+	60,  // 76: lantern.log.State.policy:type_name -> lantern.signal.Policy
+	27,  // 77: lantern.log.State.guests:type_name -> lantern.log.Guest
+	19,  // 78: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
+	39,  // 79: lantern.log.State.breaks:type_name -> lantern.log.Break
+	40,  // 80: lantern.log.State.decided:type_name -> lantern.log.DepartedParticipant
+	62,  // 81: lantern.log.State.returning:type_name -> lantern.signal.Guest
+	38,  // 82: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
+	40,  // 83: lantern.log.State.earlier_departed:type_name -> lantern.log.DepartedParticipant
+	37,  // 84: lantern.log.State.tenures:type_name -> lantern.log.Tenure
+	40,  // 85: lantern.log.State.continued:type_name -> lantern.log.DepartedParticipant
+	14,  // 86: lantern.log.State.saved:type_name -> lantern.log.Saved
+	11,  // 87: lantern.log.State.recordings:type_name -> lantern.log.Recording
+	12,  // 88: lantern.log.State.agents:type_name -> lantern.log.Agents
+	4,   // 89: lantern.log.State.transfer_tokens:type_name -> lantern.log.KeptTransferToken
+	28,  // 90: lantern.log.State.session_exits:type_name -> lantern.log.Exit
+	28,  // 91: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
+	15,  // 92: lantern.log.State.timeline:type_name -> lantern.log.Timeline
+	52,  // 93: lantern.log.State.last_summaries:type_name -> lantern.signal.Summary
+	65,  // 94: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
+	47,  // 95: lantern.log.DepartedParticipant.admin_attributes:type_name -> lantern.log.DepartedParticipant.AdminAttributesEntry
+	24,  // 96: lantern.log.DepartedParticipant.override:type_name -> lantern.log.Override
+	66,  // 97: lantern.log.DepartedParticipant.silenced:type_name -> lantern.signal.Source
+	54,  // 98: lantern.log.DepartedParticipant.grants:type_name -> lantern.signal.Grants
+	53,  // 99: lantern.log.DepartedParticipant.rejoined_as:type_name -> lantern.signal.Participant
+	48,  // 100: lantern.log.DepartedParticipant.attribute_overrides:type_name -> lantern.log.DepartedParticipant.AttributeOverridesEntry
+	41,  // 101: lantern.log.Removals.removals:type_name -> lantern.log.Removal
+	50,  // 102: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	53,  // 103: lantern.log.Member.rejoined_as:type_name -> lantern.signal.Participant
+	53,  // 104: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	23,  // 105: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	67,  // 106: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	31,  // 107: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	24,  // 108: lantern.log.Member.override:type_name -> lantern.log.Override
+	66,  // 109: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	66,  // 110: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	31,  // 111: lantern.log.Member.outlasting:type_name -> lantern.log.Progress
+	68,  // 112: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
+	8,   // 113: lantern.log.Member.tally:type_name -> lantern.log.Tally
+	49,  // 114: lantern.log.Member.attribute_overrides:type_name -> lantern.log.Member.AttributeOverridesEntry
+	26,  // 115: lantern.log.DepartedParticipant.AttributeOverridesEntry.value:type_name -> lantern.log.AttributeOverride
+	26,  // 116: lantern.log.Member.AttributeOverridesEntry.value:type_name -> lantern.log.AttributeOverride
+	117, // [117:117] is the sub-list for method output_type
+	117, // [117:117] is the sub-list for method input_type
+	117, // [117:117] is the sub-list for extension type_name
+	117, // [117:117] is the sub-list for extension extendee
+	0,   // [0:117] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
