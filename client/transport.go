@@ -214,8 +214,9 @@ func (t *transport) follow(epoch uint64, route *signalpb.Route, seamless bool, n
 	}
 	t.receiver.expect(route.Ssrcs, route.AddedSlots...)
 	t.ice.unconfirmed = nil
-	if route.Confirm {
-		c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Confirm{Confirm: &signalpb.Confirm{Ssrcs: route.Ssrcs}}})
+	// An owner that names an SSRC which the client has left must hear of the newest, or that slot stays silent.
+	if newest := t.receiver.newestSSRCs()[:len(route.Ssrcs)]; route.Confirm || !slices.Equal(newest, route.Ssrcs) {
+		c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Confirm{Confirm: &signalpb.Confirm{Ssrcs: newest}}})
 	}
 }
 

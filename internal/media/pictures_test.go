@@ -230,6 +230,26 @@ func TestAViewerWithNoGatewayGetsVideoAfterACrashInAnOutage(t *testing.T) {
 	}
 }
 
+func TestATileInDoubtDoesNotFallBackOnAnSSRCThatItsViewerHasLeft(t *testing.T) {
+	s := newStudio(t)
+	camera, viewer := s.join(0).publish(vp8Camera), s.join(0)
+	viewer.watch(0, camera)
+	camera.film(100)
+	before := len(viewer.from(camera))
+	known, _ := viewer.member.SSRCs()
+	known[3] = slices.Max(known) + 2 // The failed owner gave her that one in the outage.
+	viewer.mute = true
+	s.crash(200 * ms)
+	s.room.DoubtBases()
+	viewer.member.ChangeSSRCsPast(known)
+	camera.film(120)
+	viewer.mute = false
+	camera.film(200)
+	if got := viewer.from(camera)[before:]; len(got) == 0 || got[0].SSRC <= known[3] {
+		t.Errorf("%d frames came, which do not begin above SSRC %d", len(got), known[3])
+	}
+}
+
 func TestALateConfirmationShowsNoFrameTwice(t *testing.T) {
 	s := newStudio(t)
 	camera, viewer := s.join(0).publish(vp8Camera), s.join(0)

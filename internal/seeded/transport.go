@@ -184,6 +184,7 @@ func (t *simTransport) follow(route *signalpb.Route, seamless bool) {
 	if route.Confirm {
 		c.conn.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Confirm{Confirm: &signalpb.Confirm{Ssrcs: route.Ssrcs}}})
 	}
+	t.tap.AddRoute(route.Ssrcs)
 	for _, ssrc := range route.Ssrcs {
 		t.told[ssrc] = true
 	}

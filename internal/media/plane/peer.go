@@ -213,6 +213,9 @@ func (p *peer) changeSSRCsPast(ssrcs []uint32, tag any) {
 
 func (p *peer) confirm(ssrcs []uint32) {
 	if p.member != nil {
+		if !p.partition.cut {
+			p.member.ChangeSSRCsPast(ssrcs) // Her resume may have been older than a route that came in the media.
+		}
 		p.member.Confirm(ssrcs)
 		p.partition.Owner.Notify(p.ssrcsChanged())
 	}

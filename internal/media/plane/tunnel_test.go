@@ -3,6 +3,7 @@ package plane
 import (
 	"bytes"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -263,5 +264,15 @@ func TestAReportThatAnICERestartOvertookKeepsNobodyOnHerOldConnection(t *testing
 		if d.peer.address().Port() != 1 {
 			t.Errorf("she has stayed on her old connection, and media goes to %v", d.peer.address())
 		}
+	}
+}
+
+func TestAConfirmationOfAnEarlierOwnersSSRCRenewsItsSlot(t *testing.T) {
+	d := takeOverTunnel(Takeover{}, restoreKeys)
+	known, _ := d.peer.member.SSRCs()
+	known[0] = slices.Max(known) + 2
+	d.peer.confirm(known)
+	if renewed := d.peer.member.ChangedSSRCs(); renewed == nil || renewed[0] <= known[0] || !slices.Equal(renewed[1:], known[1:]) {
+		t.Errorf("she has named %v, and the slots wait for %v", known, renewed)
 	}
 }

@@ -6,17 +6,12 @@ import { LeftSsrcs, laterSequence } from "./posted.js";
 const route = (...ssrcs: number[]) => create(RouteSchema, { ssrcs });
 
 test("a successor's route does not take the sequence back", () => {
-  const later = (a: number, b: number) =>
-    laterSequence(
-      create(RouteSchema, { transportSequence: a }),
-      create(RouteSchema, { transportSequence: b }),
-    );
-  expect([later(9000, 0), later(9000, 5000), later(0, 2 ** 31), later(2 ** 32 - 1, 5)]).toEqual([
-    9000,
-    9000,
-    2 ** 31,
-    5,
-  ]);
+  expect([
+    laterSequence(9000, 0),
+    laterSequence(9000, 5000),
+    laterSequence(0, 2 ** 31),
+    laterSequence(2 ** 32 - 1, 5),
+  ]).toEqual([9000, 9000, 2 ** 31, 5]);
 });
 
 test("only the last change is undone, and only once every talker slot has had one", () => {

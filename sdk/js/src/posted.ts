@@ -2,9 +2,36 @@
 import type { Route } from "./gen/signalpb/signal_pb.js";
 import { talkerSlots } from "./sdp.js";
 
-/** Returns the later of two routes' transport-wide sequence numbers. A route with 0 has none. */
-export function laterSequence({ transportSequence: a }: Route, { transportSequence: b }: Route): number {
+/** Returns the later of two transport-wide sequence numbers. 0 stands for none. */
+export function laterSequence(a: number, b: number): number {
   return !a || (b && ((b - a) | 0) > 0) ? b : a;
+}
+
+/** NewestRoute has the highest numbers that any route has given the present transport. Routes come by two paths, and so in any order. */
+export class NewestRoute {
+  ssrcs: number[] = [];
+  transportSequence = 0;
+  #transport = 0n;
+
+  /** Notes a route, and raises its numbers to the highest so far. Returns false if it is for an earlier transport. */
+  merge(route: Route): boolean {
+    if (route.transport < this.#transport) return false;
+    if (route.transport > this.#transport) {
+      this.#transport = route.transport;
+      this.ssrcs = [];
+      this.transportSequence = 0;
+    }
+    this.transportSequence = laterSequence(this.transportSequence, route.transportSequence);
+    route.transportSequence = this.transportSequence;
+    for (const [slot, ssrc] of route.ssrcs.entries()) {
+      const newest = Math.max(ssrc, this.ssrcs[slot] ?? 0);
+      this.ssrcs[slot] = newest;
+      route.ssrcs[slot] = newest;
+      // An owner that names an SSRC which the page has left must hear of the newest, or that slot stays silent.
+      if (newest > ssrc) route.confirm = true;
+    }
+    return true;
+  }
 }
 
 /**

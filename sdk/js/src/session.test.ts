@@ -3,7 +3,12 @@ import { afterEach, beforeEach, describe, expect, onTestFinished, test, vi } fro
 import { knownBug } from "../test/knownbug.js";
 import { gone } from "./errors.js";
 import { Error_Code, TransportSchema } from "./gen/signalpb/room_pb.js";
-import { ClientMessageSchema, ServerMessageSchema, Waiting_Reason } from "./gen/signalpb/signal_pb.js";
+import {
+  ClientMessageSchema,
+  RouteSchema,
+  ServerMessageSchema,
+  Waiting_Reason,
+} from "./gen/signalpb/signal_pb.js";
 import { Session, type SessionId } from "./session.js";
 import { signalUrl } from "./socket.js";
 import { dialTimeoutMs, lastBackoffMs } from "./timing.js";
@@ -111,6 +116,22 @@ test("a hole in the feed is fetched by a resume, and not skipped", () => {
   expect(Wire.newest.heard).toMatchObject([
     { case: "resume", value: { participant: 4, position: 13n, ssrcs: [8], transportSequence: 9 } },
   ]);
+});
+
+test("a late route takes no SSRC back, and its owner is told of the newest", () => {
+  const { session, listener } = seat();
+  session.noteRoute(create(RouteSchema, { ssrcs: [12, 14] }));
+  Wire.newest.say({ case: "route", value: { ssrcs: [8] } });
+  expect(listener.route.mock.lastCall).toMatchObject([{ ssrcs: [12], confirm: true }]);
+  Wire.newest.onclose?.();
+  vi.advanceTimersByTime(10);
+  expect(Wire.newest.heard).toMatchObject([{ case: "resume", value: { ssrcs: [12, 14] } }]);
+});
+
+test("a new transport starts from its own SSRCs", () => {
+  const { listener } = seat();
+  Wire.newest.say({ case: "route", value: { transport: 5n, ssrcs: [2] } });
+  expect(listener.route.mock.lastCall).toMatchObject([{ ssrcs: [2], confirm: false }]);
 });
 
 test("a feed ahead of the first attachment is ignored", () => {

@@ -6,7 +6,7 @@ import { Error_Code, type Event, type Transport, type Error as WireError } from 
 import type { Attached, Feed, Route, ServerMessage } from "./gen/signalpb/signal_pb.js";
 import * as wire from "./gen/signalpb/signal_pb.js";
 import { Move } from "./move.js";
-import { laterSequence } from "./posted.js";
+import { NewestRoute } from "./posted.js";
 import { type Change, type Pending, Requests } from "./requests.js";
 import type { Outgoing } from "./socket.js";
 import { beatIntervalMs, idleIntervalMs, silenceMs } from "./timing.js";
@@ -72,7 +72,7 @@ export class Session {
   #store = 0n;
   #attachment: Attached | undefined;
   #position = 0n;
-  #newestRoute: Route | undefined;
+  readonly #newestRoute = new NewestRoute();
   /** The last that was confirmed under the present attachment. */
   #confirmedStandby = 0n;
   /** What the gateway has said, and what the listener was told. */
@@ -267,7 +267,7 @@ export class Session {
       };
     }
     const { room, participant, ticket } = this.#attachment;
-    const { ssrcs, transportSequence } = this.#newestRoute ?? {};
+    const { ssrcs, transportSequence } = this.#newestRoute;
     const position = this.#position;
     return {
       case: "resume",
@@ -346,11 +346,7 @@ export class Session {
 
   /** Keeps a route for the next resume, and tells whether it is news. A probe's first may be older than what the last connection brought meanwhile. */
   noteRoute(route: Route): boolean {
-    const last = this.#newestRoute;
-    if (last && route.transport < last.transport) return false;
-    if (route.transport === last?.transport) route.transportSequence = laterSequence(last, route);
-    this.#newestRoute = route;
-    return true;
+    return this.#newestRoute.merge(route);
   }
 
   #feed({ first, last, events }: Feed): void {

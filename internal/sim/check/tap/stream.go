@@ -6,6 +6,10 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // stream is one SSRC's SRTP or SRTCP under one key.
@@ -29,6 +33,33 @@ type span struct {
 	ssrc, epoch     uint32
 	lowest, highest uint64
 	at              time.Duration
+	// onlyRoutes says that every packet held a route, and so none was meant for a player.
+	onlyRoutes bool
+}
+
+// fallsBehind reports whether a span does not follow that of an earlier epoch in the same slot.
+// A successor that knows nothing of a client's SSRCs can reach her with a route only on one that she may have left.
+func (s span) fallsBehind(earlier span) bool {
+	if int32(s.epoch-earlier.epoch) <= 0 {
+		return false
+	}
+	if s.ssrc == earlier.ssrc {
+		return s.lowest <= earlier.highest
+	}
+	return s.ssrc < earlier.ssrc && !s.onlyRoutes
+}
+
+// routeIn returns the route that an RTP packet holds, or nil. Such a packet is of track 0, which its second CSRC names.
+func routeIn(d, payload []byte) *signalpb.Route {
+	const paddingBit = 0x20
+	if d[0]&0x0f < 2 || d[0]&paddingBit != 0 || binary.BigEndian.Uint32(d[rtpHeaderSize+4:]) != 0 {
+		return nil
+	}
+	var m signalpb.ServerMessage
+	if proto.Unmarshal(payload, &m) != nil {
+		return nil
+	}
+	return m.GetRoute()
 }
 
 // epochOf reads an RTP packet's first CSRC, where a worker puts the epoch's low bits.
@@ -57,14 +88,15 @@ func (s *stream) use(index uint64, tag uint32) (fresh, repeated bool) {
 	return true, false
 }
 
-func (s *stream) sentUnder(epoch uint32, index uint64, now time.Duration) {
+func (s *stream) sentUnder(epoch uint32, index uint64, isRoute bool, now time.Duration) {
 	for i := len(s.spans) - 1; i >= 0; i-- {
 		if r := &s.spans[i]; r.epoch == epoch {
 			r.lowest, r.highest = min(r.lowest, index), max(r.highest, index)
+			r.onlyRoutes = r.onlyRoutes && isRoute
 			return
 		}
 	}
-	s.spans = append(s.spans, span{s.ssrc, epoch, index, index, now})
+	s.spans = append(s.spans, span{s.ssrc, epoch, index, index, now, isRoute})
 }
 
 func (s *stream) String() string {

@@ -5,7 +5,6 @@
 package tap
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -77,7 +76,7 @@ func (t *Tap) AddKey(masterKey, masterSalt []byte) error {
 	return nil
 }
 
-// AddRoute learns which slot each SSRC of a route serves.
+// AddRoute learns which slot each SSRC of a route serves. Inspect finds the routes that come in the media by itself.
 func (t *Tap) AddRoute(ssrcs []uint32) {
 	if t.lanes == nil {
 		t.lanes = map[uint32]lane{}
@@ -110,7 +109,11 @@ func (t *Tap) Inspect(d []byte, now time.Duration, scratch *Scratch) (p Packet, 
 			p.Reused = fmt.Errorf("%s protected a second packet with index %d%s", s, p.Index, s.history(d))
 		}
 		if epoch, ok := epochOf(d); ok {
-			s.sentUnder(epoch, p.Index, now)
+			route := routeIn(d, p.Payload)
+			if route != nil {
+				t.AddRoute(route.Ssrcs)
+			}
+			s.sentUnder(epoch, p.Index, route != nil, now)
 		}
 		return p, true
 	}
@@ -192,10 +195,7 @@ func (t *Tap) Regressions() (found []Regression) {
 		}
 		for _, l := range order {
 			for _, later := range spans[l] {
-				i := slices.IndexFunc(spans[l], func(s span) bool {
-					return int32(later.epoch-s.epoch) > 0 && cmp.Or(cmp.Compare(later.ssrc, s.ssrc), cmp.Compare(later.lowest, s.highest)) <= 0
-				})
-				if i >= 0 {
+				if i := slices.IndexFunc(spans[l], later.fallsBehind); i >= 0 {
 					earlier := spans[l][i]
 					found = append(found, Regression{later.at, fmt.Sprintf(
 						"slot %d had SSRC %d, index %d in epoch %d, but epoch %d reached SSRC %d, index %d",

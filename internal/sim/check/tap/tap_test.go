@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/pion/srtp/v3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 func TestWhatFollowsAPacketOfTheFirstEpoch(t *testing.T) {
@@ -51,6 +54,42 @@ func TestWhatFollowsAPacketOfTheFirstEpoch(t *testing.T) {
 		}
 		if found := tap.Regressions(); reused != c.reused || (len(found) > 0) != c.regressed {
 			t.Errorf("%s: reused %v, regressions %v", c.name, reused, found)
+		}
+	}
+}
+
+func TestAnSSRCThatWasNamedOnlyInTheMediaBelongsToItsSlot(t *testing.T) {
+	route, err := proto.Marshal(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Route{Route: &signalpb.Route{Ssrcs: []uint32{6}}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct {
+		name            string
+		track, sequence byte
+		regressed       bool
+	}{
+		{name: "media", track: 1, sequence: 9, regressed: true},
+		{name: "a route", sequence: 9},
+		{name: "a route with a lower index", sequence: 4, regressed: true},
+	} {
+		var tap Tap
+		key, salt := make([]byte, 16), make([]byte, 12)
+		sealer, err := srtp.CreateContext(key, salt, srtp.ProtectionProfileAeadAes128Gcm)
+		if err != nil || tap.AddKey(key, salt) != nil {
+			t.Fatal(err)
+		}
+		send := func(epoch, ssrc, sequence, track byte) {
+			sealed, err := sealer.EncryptRTP(nil, append([]byte{0x82, 111, 0, sequence, 0, 0, 0, 0, 0, 0, 0, ssrc, 0, 0, 0, epoch, 0, 0, 0, track}, route...), nil)
+			if _, ok := tap.Inspect(sealed, 0, new(Scratch)); err != nil || !ok {
+				t.Fatalf("the packet fits no key: %v", err)
+			}
+		}
+		tap.AddRoute([]uint32{4})
+		send(1, 4, 5, 0)
+		send(1, 6, 0, 1)
+		send(2, 4, c.sequence, c.track)
+		if found := tap.Regressions(); (len(found) > 0) != c.regressed {
+			t.Errorf("after %s on the SSRC that was left, the regressions are %v", c.name, found)
 		}
 	}
 }
