@@ -107,7 +107,7 @@ func TestFaultsAmongStarvedServersDropNoCall(t *testing.T) {
 	if report.Error != "" || report.PacketsPerS == 0 || report.ChangesPerS == 0 {
 		t.Fatal("the run failed, or had no load")
 	}
-	for _, kind := range []check.Kind{check.CallDropped, check.RequestUnanswered} {
+	for _, kind := range []check.Kind{check.CallDropped, check.NeverRecovered, check.RequestUnanswered} {
 		if n := report.Violations[kind]; n > 0 {
 			t.Fatalf("%s was found %d times", kind, n)
 		}

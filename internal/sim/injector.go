@@ -46,7 +46,7 @@ func newInjector(c *coordinator, servers *cluster.Cluster) *injector {
 	}
 	d.playing, d.stop = context.WithCancel(c.ctx)
 	for _, fault := range c.Scenario.Faults {
-		d.faults = append(d.faults, check.Fault{Do: fault.Do, Target: fault.Target, With: fault.With, LongestStop: 2 * fault.Stolen.Mean, At: fault.At, Until: fault.At})
+		d.faults = append(d.faults, check.Fault{Do: fault.Do, Target: fault.Target, With: fault.With, MediaToo: fault.MediaToo, LongestStop: 2 * fault.Stolen.Mean, At: fault.At, Until: fault.At})
 	}
 	return d
 }

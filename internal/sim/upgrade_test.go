@@ -45,7 +45,7 @@ func TestFaultsInThatUpgradeKeepTheReleasedClients(t *testing.T) {
 	if err := errors.Join(err, json.Unmarshal(encoded, report)); err != nil {
 		t.Fatal(err)
 	}
-	if report.Error != "" || !report.Safe() || report.Violations[check.CallDropped]+report.Violations[check.RequestUnanswered] > 0 {
+	if report.Error != "" || !report.Safe() || report.Violations[check.CallDropped]+report.Violations[check.NeverRecovered]+report.Violations[check.RequestUnanswered] > 0 {
 		t.Fatal("the run failed, broke a safety promise, dropped a call or left a request unanswered")
 	}
 	hit := 0

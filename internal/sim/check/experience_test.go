@@ -148,6 +148,15 @@ func TestBitrateBack(t *testing.T) {
 			s.change(bob, subscription(camera, 0))
 			show(s, 0, 5*time.Second)
 		}, 0},
+		"the lower layer comes ahead of its acknowledgement": {func(s *stage) {
+			show(s, 2, 3*time.Second)
+			lower := subscription(camera, 0)
+			request := s.request(bob, lower)
+			show(s, 0, 100*ms)
+			s.tell(s.commit(lower))
+			request.Decided(lower.Counter, nil, s.now)
+			s.play(3 * time.Second)
+		}, 0},
 		"never": {func(s *stage) { show(s, 1, 6*time.Second) }, 5*time.Second - 12*ms},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -142,7 +142,8 @@ func (t *trial) surelyOwed(g gap, excused ...Span) time.Duration {
 
 // countSure adds the violations other than gaps near which no control was late.
 func (s *Summary) countSure(late Lateness, start time.Duration) {
-	others := slices.Concat(s.Findings.Examples[RefusedWithQuorum], s.Findings.Examples[RequestUnanswered], s.Findings.Examples[CallDropped])
+	examples := s.Findings.Examples
+	others := slices.Concat(examples[RefusedWithQuorum], examples[RequestUnanswered], examples[CallDropped], examples[NeverRecovered])
 	for _, v := range slices.AppendSeq(others, maps.Values(s.Misjudged)) {
 		at := start + time.Duration(v.AtMs*float64(time.Millisecond))
 		if len(late.anywhere(Span{at - aftermath, at + afterStop})) == 0 {

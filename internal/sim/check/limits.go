@@ -18,7 +18,7 @@ const (
 	relayReturn = 600 * time.Millisecond
 	// failingSilence is how long a worker must be silent to be given up on no other evidence.
 	failingSilence = 300 * time.Millisecond
-	// mostDials is how many dials of one join are the client's own time while a gateway is at fault.
+	// mostDials is how many dials for one request are the client's own time while a gateway is at fault.
 	mostDials = 3
 	// mediaGrace is how long a source's packets may still come once it is not due.
 	mediaGrace = time.Second

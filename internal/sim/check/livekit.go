@@ -78,9 +78,9 @@ func (p *Participant) Asks(slot int, track uint32, now time.Duration) {
 	p.control(func() {
 		t := &p.tiles[slot]
 		old := t.asked
-		t.asked = []uint32{track}
-		for _, track := range append(old, track) {
-			p.reconsider(p.meeting.sources[track], now)
+		t.asked = []wish{{track, math.MaxUint32}} // Only its gateway chooses the layer.
+		for _, w := range append(old, t.asked...) {
+			p.reconsider(p.meeting.sources[w.track], now)
 		}
 	})
 }

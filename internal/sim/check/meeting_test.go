@@ -65,11 +65,11 @@ var meetingPlots = []plot{
 		nextMeeting(s, true)
 		s.join(ann)
 	}},
-	{"a log starts again under its people", kinds(check.LostAckedChange, check.CallDropped), func(s *stage) {
+	{"a log starts again under its people", kinds(check.LostAckedChange, check.NeverRecovered), func(s *stage) {
 		reuse(s, 0, true)
 		s.now += 3 * time.Second
 	}},
-	{"a log starts again under people who were once away, and came back", kinds(check.LostAckedChange, check.CallDropped), func(s *stage) {
+	{"a log starts again under people who were once away, and came back", kinds(check.LostAckedChange, check.NeverRecovered), func(s *stage) {
 		fallAsleep(s, 25*time.Second)
 		for id, p := range s.people {
 			p.Uses("g1", s.now)

@@ -21,8 +21,6 @@ type Request struct {
 	refusal            *signalpb.Error
 	// refusedAt is the gateway that brought a join's refusal.
 	refusedAt string
-	// dials counts the connections that were begun for a join.
-	dials int
 	// sentTo has the gateways that got a join.
 	sentTo []visit
 }
@@ -56,7 +54,7 @@ func (p *Participant) Requests(a Attempt, now time.Duration) *Request {
 		p.open(r)
 		if s := r.subscription; s != nil {
 			t := &p.tiles[s.GetSlot()]
-			t.asked = append(t.asked, s.GetTrack())
+			t.asked = append(t.asked, wish{s.GetTrack(), s.GetLayer()})
 			p.reconsider(p.meeting.sources[s.GetTrack()], now)
 		}
 	})
@@ -77,7 +75,7 @@ func (r *Request) Decided(counter uint64, refusal *signalpb.Error, now time.Dura
 		}
 		if s := r.subscription; s != nil {
 			t := &p.tiles[s.GetSlot()]
-			i := slices.Index(t.asked, s.GetTrack())
+			i := slices.Index(t.asked, wish{s.GetTrack(), s.GetLayer()})
 			t.asked = slices.Delete(t.asked, i, i+1)
 			p.reconsider(p.meeting.sources[s.GetTrack()], now)
 		}
@@ -136,10 +134,14 @@ func (t *trial) judgeRequests(p *Participant) {
 	}
 }
 
-// lostWithGateway reports a join whose gateway was killed before its answer could have come.
+// lostWithGateway reports a request whose gateway was killed before its answer could have come.
 // Nobody can tell whether it has committed, so it must stay pending.
 func (t *trial) lostWithGateway(r *Request) bool {
-	for _, v := range r.sentTo {
+	sentTo := r.sentTo
+	if !r.join {
+		sentTo = []visit{{r.p.gatewayAt(r.sent), r.sent}}
+	}
+	for _, v := range sentTo {
 		underWay := Span{v.since, v.since + t.room.group().Network.RoundTrip() + promptAck}
 		killed := func(f Fault) bool {
 			return f.Do == scenario.Kill && slices.Contains(f.Gateways, v.url) && underWay.Contains(f.At)
@@ -151,14 +153,24 @@ func (t *trial) lostWithGateway(r *Request) bool {
 	return false
 }
 
-// travel is how long a join's dials spend on the emulated network, which no server can shorten.
-// One that the client must repeat counts only while a gateway is at fault.
+// travel is how long the dials that a request waits for spend on the emulated network, which no server can shorten.
+// A join's first always counts, and any other only while a gateway is at fault.
 func (t *trial) travel(r *Request) time.Duration {
-	dials, waiting := min(r.dials, 1), Span{r.sent, r.decided}
-	if slices.ContainsFunc(t.timeline.Faults, func(f Fault) bool { return f.hits(scenario.Gateway) && waiting.touches(Span{f.At, f.Until}) }) {
-		dials = min(r.dials, mostDials)
+	each := time.Duration(t.room.run.scenario.Cluster.DialTrips()) * t.room.group().Network.RoundTrip()
+	waiting, underWay, most := Span{r.sent, r.decided}, r.sent-each, 0
+	if r.join {
+		underWay, most = r.sent, 1
 	}
-	return time.Duration(dials*t.room.run.scenario.Cluster.DialTrips()) * t.room.group().Network.RoundTrip()
+	if slices.ContainsFunc(t.timeline.Faults, func(f Fault) bool { return f.hits(scenario.Gateway) && waiting.touches(Span{f.At, f.Until}) }) {
+		most = mostDials
+	}
+	dials := 0
+	for _, began := range r.p.dials {
+		if began >= underWay && began <= r.decided {
+			dials++
+		}
+	}
+	return time.Duration(min(dials, most)) * each
 }
 
 func (t *trial) countRequest(r *Request) {

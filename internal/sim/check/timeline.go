@@ -78,6 +78,8 @@ type Fault struct {
 	// A Partial fault hits only some of a worker's Rooms.
 	Partial bool
 	Rooms   []string
+	// MediaToo says that an Away took its people's media, and not only their signalling.
+	MediaToo bool
 	// LongestStop is the longest for which a steal stops its target at a time.
 	LongestStop time.Duration
 	// At is taken just before the first signal. Faults that act together have the same.

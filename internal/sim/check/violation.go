@@ -24,6 +24,7 @@ const (
 	WrongMedia           Kind = "wrong_media"
 	LateMedia            Kind = "late_media"
 	CallDropped          Kind = "call_dropped"
+	NeverRecovered       Kind = "never_recovered"
 	SlowRecovery         Kind = "slow_recovery"
 	SlowDrain            Kind = "slow_drain"
 	BystanderHit         Kind = "bystander_hit"
@@ -36,7 +37,7 @@ const (
 var Kinds = []Kind{
 	LostAckedChange, RefusedChangeApplied, AckedWithoutQuorum, RefusedWithQuorum, RequestUnanswered,
 	OrderGap, OrderFork, StaleEpochDelivered, IndexReused, SequenceRegressed, WrongMedia,
-	LateMedia, CallDropped, SlowRecovery, SlowDrain, BystanderHit, NeedlessMove, UnexplainedGap, SlowFirstPicture,
+	LateMedia, CallDropped, NeverRecovered, SlowRecovery, SlowDrain, BystanderHit, NeedlessMove, UnexplainedGap, SlowFirstPicture,
 }
 
 // safety reports whether the kind is one that no slowness can cause.

@@ -89,7 +89,7 @@ func read(path string) (point, error) {
 		changes: min(*result.Goodput, 1), frames: during(report.UsableRatio), audio: during(report.AudioUsableRatio),
 		firstTiles: during(report.FirstTileUsableRatio),
 		ackMs:      report.ChangeAck.P99,
-		dropped:    report.Violations[check.CallDropped], calm: calm,
+		dropped:    report.Violations[check.CallDropped] + report.Violations[check.NeverRecovered], calm: calm,
 	}, nil
 }
 
