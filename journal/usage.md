@@ -59,3 +59,23 @@ A reading is a whole count, and the tally that logs it replaces the sum. So noth
 
 **What the review found.** A model that had not written the design saw that a reading could be older than the last tally, and so lower the count, and that an owner which is cut off goes on sending readings after the claim. Both kinds are now refused.
 An owner therefore also sends a reading after each tally. With stays of 15 s and two crashes, one seed of the first 83 was 1.03% low, which is two frames of 40 ms at the higher rate. That is the bound of 25 ms for each crash, and no design can keep a crash from taking the frame in hand. The test has stays of 20 s.
+
+## Running totals
+
+Four bugs ([4070](bugs/4070-a-rate-depended-on-how-often-it-was-counted.md) to [4073](bugs/4073-a-drain-lost-bytes.md)) had one shape: the bill depended on how its owner ended.
+From version 7 a tally has the session's total, and not its increase. Replay puts that in place of the last. We had meant it to take the larger, but a reading can lower an estimate.
+
+| The owner | Is taken to have run until |
+| --- | --- |
+| Died, or fell silent | The leader last heard it, however many rounds later the claim comes |
+| Was cut off from the leader, but runs | The verdict |
+| Is heard, but unreachable | The claim |
+| Gave the room up, as in a failed drain or a panic | The release |
+| Handed the room back | The claim |
+| Has not been heard since a store outage | The start of that outage |
+
+The other figures of a tally stay increases. As totals they would repeat the device, the paths and the freezes in every entry.
+
+**What it costs the store.** The number of writes is the same: 23, 108 and 66 for the three stays above. One person's tally grows from 44 bytes to 46.
+At the peak's 600,000 people that is 0.05 to 0.2 MB/s more, by arithmetic, and 0.6 MB/s if every room logs everybody as often as it may.
+The first form repeated the time at which the count began and had a flag, took 55 bytes, and broke the limit of `TestACalmCallsTalliesAreASmallPartOfItsLog`.

@@ -70,6 +70,14 @@ func (w *Worker) Suspect() bool { return w.Suspected || w.doubted() }
 
 func (w *Worker) doubted() bool { return w.Closed || w.Silence >= doubtAfter }
 
+// Stopped returns for how long the worker has not been known to run. One that was found cut off ran until then, unheard.
+func (w *Worker) Stopped() time.Duration {
+	if w.failed == CutOff {
+		return min(w.Silence, w.monitor.now.Sub(w.failedAt))
+	}
+	return w.Silence
+}
+
 // Failed holds from a verdict until the worker recovers.
 func (w *Worker) Failed() bool { return w.failed != "" }
 

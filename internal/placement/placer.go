@@ -29,6 +29,8 @@ type Move struct {
 	Why string
 	// Crashes goes into the claim. It is nil for a move that no crash has to do with.
 	Crashes *logpb.Crashes
+	// Released is how long ago its owner gave the room up, or 0.
+	Released time.Duration
 }
 
 // The reasons for a Move, as logs and metrics give them.
@@ -245,7 +247,7 @@ func (p *Placer) Release(now time.Time, name string, panicked bool) {
 	if r.released {
 		return
 	}
-	r.released = true
+	r.released, r.releasedAt = true, now
 	if r.Ended { // Its next meeting is about to start.
 		p.change(r, func() { r.opening = float64(max(r.announced(), newRoomSize)) })
 	}
@@ -343,7 +345,11 @@ func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) 
 	if cause == logpb.Claim_CAUSE_DRAINED && !r.quarantined {
 		r.crashHistory = crashHistory{} // This owner has survived it, so the deaths are not in a row.
 	}
-	p.plan.Moves = append(p.plan.Moves, Move{r.name, to.Identity, cause, why, p.crashes(r)})
+	move := Move{Room: r.name, To: to.Identity, Cause: cause, Why: why, Crashes: p.crashes(r)}
+	if r.released {
+		move.Released = p.now.Sub(r.releasedAt)
+	}
+	p.plan.Moves = append(p.plan.Moves, move)
 	if health.FromClients(why) {
 		r.troubledAt = p.now
 	}
@@ -392,6 +398,14 @@ func (p *Placer) tidy() {
 
 func (p *Placer) find(id uint64) (int, bool) {
 	return slices.BinarySearchFunc(p.workers, id, func(w *worker, id uint64) int { return cmp.Compare(w.ID, id) })
+}
+
+// Stopped returns for how long a worker has not been known to run, or 0 if it is forgotten.
+func (p *Placer) Stopped(id uint64) time.Duration {
+	if i, found := p.find(id); found {
+		return p.workers[i].Stopped()
+	}
+	return 0
 }
 
 // worker returns a worker, and adds it if it is new.

@@ -47,9 +47,10 @@ type room struct {
 	// opening is newRoomSize as a meeting begins, and then fades.
 	opening float64
 
-	owner    *worker
-	claimed  time.Time
-	released bool
+	owner      *worker
+	claimed    time.Time
+	released   bool
+	releasedAt time.Time
 	// previous had the room before its owner, in this term.
 	previous *worker
 	// preloaded is the successor that was asked to load the room when its owner became a suspect.

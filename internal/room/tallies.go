@@ -12,7 +12,7 @@ func (s *State) keepsTallies() bool { return s.Version() >= version.Tallies }
 func (s *State) applyTallies(tallies *logpb.Tallies) {
 	for _, tally := range tallies.GetTallies() {
 		if m := s.members[tally.Participant]; m != nil {
-			m.Tally = summary.Sum(m.Tally, tally)
+			m.Tally = summary.Replay(m.Tally, tally, s.Version())
 		}
 	}
 }
@@ -28,7 +28,10 @@ func (s *State) countHandoff(m *logpb.Member, claim *logpb.Claim) {
 	}
 }
 
-// LastRanUs returns a time until which the owner that a claim replaces surely ran, or 0.
+// LastRanUs returns until when the owner that a claim replaces is taken to have run, or 0.
 func (s *State) LastRanUs(claim *logpb.Claim) int64 {
+	if s.Version() >= version.RunningTotals {
+		return claim.LastRanUs //mutant:last-ran
+	}
 	return min(s.crashedUs(claim), claim.TimeUs-int64(claim.OutageUs))
 }

@@ -38,7 +38,7 @@ func (d *PendingBatch) Replace(log *logpb.Log, traits Traits, lineage uint64) er
 	d.putRecords(name, h, uint64(len(log.GetRecords())), content{bytes: records})
 	d.putSnapshot(name, d.heads[name], log.GetSnapshotPosition(), log.GetFirst(), content{bytes: log.GetSnapshot()})
 
-	claim := &logpb.Claim{Owner: last.GetOwner(), Cause: logpb.Claim_CAUSE_RELEASED, Lineage: lineage}
+	claim := &logpb.Claim{Owner: last.GetOwner(), Cause: logpb.Claim_CAUSE_RELEASED, Lineage: lineage, LastRanUs: d.Header.Time}
 	if era := epochs.EraOf(last); era < d.Header.Era {
 		claim.Cause, claim.PreviousEra = logpb.Claim_CAUSE_FAILED, era
 	}

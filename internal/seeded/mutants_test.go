@@ -173,8 +173,11 @@ var mutants = []mutant{
 	{"an Assign tells of its commit", TestARoomThatIsYoungerThanTheLastHeartbeatIsHandedBack, "expectation", edits{mutate.Skip("assign-progress")}},
 
 	// Usage.
-	{"a meter is read as it grows", TestAShortStayIsBilledWithinOnePercentThroughCrashes, "usage", edits{mutate.Statement("read-on-growth", "grown := false")}},
-	{"a reading replaces what was counted", TestAShortStayIsBilledWithinOnePercentThroughCrashes, "usage", edits{mutate.Skip("reading-replaces")}},
+	{"a meter is read as it grows", TestAShortStayIsBilledWithinOnePercentThroughCrashes, "usage", edits{mutate.Statement("read-on-growth", "due := grown && false")}},
+	{"a total replaces what was counted", TestAShortStayIsBilledWithinOnePercentThroughCrashes, "usage", edits{mutate.False("total-replaces")}},
+	{"every takeover knows when the last owner ran", TestABillDoesNotDependOnHowItsOwnerEnded, "usage", edits{mutate.Statement("last-ran", "return s.crashedUs(claim)")}},
+	{"a drain hands totals over", TestADrainThatFencesATallyLosesNothing, "usage", edits{mutate.Skip("hand-totals-over")}},
+	{"a new era recalls the bills", TestANewEraOnAWholeLogEndsTheSessionsWithTheirSummaries, "expectation", edits{mutate.Statement("recall-bills", "interrupted := false")}},
 	{"a stale reading is not used", TestAStaleReadingGivesWayToTheEstimate, "usage", edits{mutate.True("stale-reading")}},
 	{"a replaced owner's readings are dropped", TestAReplacedOwnersBytesAreNotBilled, "usage", edits{mutate.False("zombie-reading")}},
 	{"a standby passes its readings on", TestAStandbyThatIsPassedOverPassesItsReadingsOn, "usage|expectation", edits{mutate.Skip("pass-readings-on")}},

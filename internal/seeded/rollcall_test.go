@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -204,6 +205,30 @@ func TestANewEraEndsTheSessionsOfARoomThatWasHandedBackWithTheirSummaries(t *tes
 			})
 		})
 	}
+}
+
+func TestANewEraOnAWholeLogEndsTheSessionsWithTheirSummaries(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.w.Store.callsRoll = true
+		d.arrive(d.asking("ada"))
+		s := d.w.Store
+		s.betweenLeaders(func() { s.restore = func() { s.lineage++ } })
+		expect(t, "the summaries", d.billed(), "ada")
+	})
+}
+
+// Nothing is logged of somebody without media, so all that was measured of her must go back with the room.
+func TestAHandBackKeepsWhatWasNotLogged(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.w.Store.callsRoll = true
+		restore := disasters["a restore"](d)
+		id := d.arrive(d.asking("ada")).attached.GetParticipant()
+		d.w.Run(10 * time.Second)
+		restore()
+		measured := orPanic(replica.Load(d.log())).Member(id).GetTally().GetMeasuredMs()
+		expect(t, "over 10 s were measured", measured > 10_000, true)
+		expect(t, "when the last owner ran", d.claim().LastRanUs, d.claim().TimeUs)
+	})
 }
 
 func TestTheSummariesOfAHandBackThatBeganNoEraAreNotBilledLater(t *testing.T) {

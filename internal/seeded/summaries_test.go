@@ -57,7 +57,7 @@ func TestASummaryHasTheWholeSessionThroughADrainAndCrashes(t *testing.T) {
 	w.Run(5 * second)
 	r.crash()
 	member := r.replay(uint64(len(r.records))).Member(viewer.id)
-	s := summary.Of(member, nil, time.Duration(member.JoinedUs)*time.Microsecond+w.Now)
+	s := summary.Of(member, member.Tally, time.Duration(member.JoinedUs)*time.Microsecond+w.Now)
 
 	w.Verdict(t)
 	var totals []string

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -20,15 +21,23 @@ func (w *World) vary(length time.Duration) {
 // billShortStays plays stays of about 20 s, and compares the summaries at their ends with the bytes that passed. It returns those that were estimated.
 func billShortStays(t *testing.T, tolerance float64, fault func(*World, *Room)) (estimated uint64) {
 	t.Helper()
+	return billStays(t, tolerance, func(w *World, r *Room) {
+		w.vary(12 * second)
+		fault(w, r)
+		w.vary(4 * second)
+	})
+}
+
+// billStays is billShortStays for any stay.
+func billStays(t *testing.T, tolerance float64, stay func(*World, *Room)) (estimated uint64) {
+	t.Helper()
 	worst := 0.0
 	for seed := range *seeds/25 + 3 {
 		w := New(seed, room.Open(room.Version).GetOpened())
 		w.chatty, w.loss = false, 0
 		r := w.Rooms[0]
 		w.Run(second)
-		w.vary(12 * second)
-		fault(w, r)
-		w.vary(4 * second)
+		stay(w, r)
 		c := r.Clients[0]
 		for _, each := range r.Clients {
 			each.transport.silent = true
@@ -49,6 +58,7 @@ func billShortStays(t *testing.T, tolerance float64, fault func(*World, *Room)) 
 		w.Require(miss <= tolerance, "usage", "%+v bytes have passed, and she is billed {%v}", passed, billed)
 		high := billed.UplinkBytes > passed.Uplink || billed.DownlinkBytes > passed.Downlink
 		w.Require(!high || billed.EstimatedBytes > 0, "usage", "only %+v bytes have passed, and she is billed {%v}", passed, billed)
+		w.Require(bills[0].Crashes > 0 || bills[0].UnmeasuredSeconds == 0, "usage", "with no crash, %d s are unmeasured", bills[0].UnmeasuredSeconds)
 		w.Verdict(t)
 		worst, estimated = max(worst, miss), estimated+billed.EstimatedBytes
 	}
@@ -122,4 +132,94 @@ func TestAStaleReadingGivesWayToTheEstimate(t *testing.T) {
 		r.Owner().Kill()
 	})
 	expect(t, "some bytes are estimated", estimated > 0, true)
+}
+
+// A steady call is logged ever more rarely, so each fault comes when over a tenth of it is unlogged. No standby hears the owner.
+func TestABillDoesNotDependOnHowItsOwnerEnded(t *testing.T) {
+	for name, fault := range map[string]func(*World, *Room){
+		"a crash":               func(_ *World, r *Room) { r.Owner().Kill() },
+		"the loss of the store": func(_ *World, r *Room) { r.Owner().Isolate(5 * second) },
+		"a crash with no spare": func(w *World, r *Room) {
+			owner := r.Owner()
+			for _, sw := range w.Workers {
+				if sw != owner {
+					sw.exit()
+				}
+			}
+			w.Run(2 * second)
+			owner.injure("is killed", 5*second)
+			owner.exit()
+			w.after(4*second, nil, w.addWorker)
+			r.trouble(w.Now + 10*second)
+		},
+		"a crash in a drain": func(_ *World, r *Room) {
+			r.at(claimCommitted, func() { r.previous().Kill() })
+			r.Owner().Drain()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			estimated := billStays(t, 0.02, func(w *World, r *Room) {
+				w.losesReadings = true
+				w.Run(36 * second)
+				fault(w, r)
+				w.Run(10 * second)
+			})
+			expect(t, "some bytes are estimated", estimated > 0, true)
+		})
+	}
+}
+
+// The standby's last reading is a second old, in which it should have had dozens.
+func TestAReadingCountsOnlyUntilTheNextIsOverdue(t *testing.T) {
+	t.Parallel()
+	billStays(t, 0.015, func(w *World, r *Room) {
+		w.Run(20 * second)
+		w.losesReadings = true
+		w.Run(second)
+		r.Owner().Kill()
+		w.Run(3 * second)
+	})
+}
+
+func TestADrainThatFencesATallyLosesNothing(t *testing.T) {
+	t.Parallel()
+	billStays(t, 0.001, func(w *World, r *Room) {
+		for range 4 {
+			w.vary(3 * second)
+			owner := r.Owner()
+			owner.shards.leader.stall(2 * second) // What it proposes meanwhile reaches the store after the claim.
+			w.vary(second)
+			owner.Drain()
+		}
+		w.vary(3 * second)
+	})
+}
+
+// The last release adds up every tally's bytes.
+func TestTheLastReleaseBillsALogOfItsVersionAlike(t *testing.T) {
+	t.Parallel()
+	w := New(1, nil)
+	w.chatty = false
+	r := w.Rooms[0]
+	r.trouble(10 * second)
+	(&desk{w: w}).foundAtPreviousVersion()
+	w.vary(12 * second)
+	r.Owner().Kill()
+	w.vary(6 * second)
+	r.Owner().Drain()
+	w.vary(6 * second)
+	w.Verdict(t)
+	c, state, added := r.Clients[0], r.replay(uint64(len(r.records))), uint64(0)
+	for _, entry := range r.loggedEntries() {
+		for _, tally := range entry.GetTallies().GetTallies() {
+			if tally.Participant == c.id {
+				added += tally.Usage.GetDownlink()
+			}
+		}
+	}
+	expect(t, "the room's version", state.Version(), version.Previous)
+	if passed := c.transport.passed.Downlink; added > passed || added < passed/2 {
+		t.Errorf("%d bytes have passed, and her tallies add up to %d", passed, added)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -35,6 +36,8 @@ type app struct {
 	got []string
 	// era is that of the last notice about a room.
 	era uint32
+	// billed has the identities in the summaries of ends.
+	billed []string
 }
 
 // listen has the workers post to a new app, from their next rooms on.
@@ -63,6 +66,9 @@ func (a *app) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
 	defer a.mu.Unlock()
 	for _, notice := range m.Events {
 		a.got = append(a.got, m.Room+":"+notice.Type)
+		for _, summary := range notice.GetStays().GetSummaries() {
+			a.billed = append(a.billed, summary.Identity)
+		}
 		if m.Room != "" {
 			a.era = notice.Era
 		}
@@ -253,5 +259,18 @@ func TestWebhooksEraRisesOnlyWithANewEra(t *testing.T) {
 		expect(t, "in a new generation", shown(), 1)
 		d.newEra(false)
 		expect(t, "in a new era", shown(), s.table.Header().Era)
+	})
+}
+
+func TestAnOwnerThatHearsTooLateOfANewEraStillBillsItsSessions(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		a := d.listen(t)
+		d.arrive(d.asking("ada"))
+		a.settle(d)
+		d.beginEraOn(nil) // This store calls no roll.
+		a.waitUntil("the end", func() bool { return a.has(d.room + ":room.ended") })
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		expect(t, "the summaries", strings.Join(a.billed, " "), "ada")
 	})
 }

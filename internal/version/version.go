@@ -45,8 +45,6 @@ const (
 	// Timeline adds the timeline, in a room's state and with its saved settings.
 	Timeline = 5
 
-	// Usage has tallies count bytes.
-	Usage = 6
 	// Invitations has a move's destination decide first. Until then a move is refused for a retry.
 	Invitations = 6
 	// Backups adds backups and restores, and the tombstones of deleted rooms.

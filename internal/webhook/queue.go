@@ -129,13 +129,13 @@ func (q *Queue) add(epoch uint64, era uint32, entry *logpb.Entry) {
 // StoreReset tells the app that the room was lost with the store's last era. No log
 // has that event, so it takes the last id of the room's generation, which is the same from any owner.
 // The room's next meeting waits for it, since the app would skip that id after a higher one.
-func (q *Queue) StoreReset(scene *logpb.Scene) {
+func (q *Queue) StoreReset(scene *logpb.Scene, summaries ...*signalpb.Summary) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if !q.ended {
 		end := &signalpb.End{Reason: signalpb.End_REASON_STORE_RESET}
 		event := &signalpb.Event{Position: math.MaxInt64, Kind: &signalpb.Event_Ended{Ended: end}}
-		q.add(q.epoch|math.MaxUint32, q.era, &logpb.Entry{Event: event, TimeUs: time.Now().UnixMicro(), Scene: scene})
+		q.add(q.epoch|math.MaxUint32, q.era, &logpb.Entry{Event: event, TimeUs: time.Now().UnixMicro(), Scene: scene, Summaries: summaries})
 		q.release = q.sender.Hold(q.room, q.epoch)
 		q.wake()
 	}

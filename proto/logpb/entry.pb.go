@@ -1469,20 +1469,18 @@ func (x *Tally) GetUsage() *Usage {
 	return nil
 }
 
-// Usage counts bytes between two times on the shard's clock.
+// Usage counts bytes between two times on the shard's clock. In an entry it is the increase since the last, and from version 7 the session's running total.
 type Usage struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Uplink    uint64                 `protobuf:"varint,1,opt,name=uplink,proto3" json:"uplink,omitempty"`
 	Downlink  uint64                 `protobuf:"varint,2,opt,name=downlink,proto3" json:"downlink,omitempty"`
 	Estimated uint64                 `protobuf:"varint,3,opt,name=estimated,proto3" json:"estimated,omitempty"`
-	// Only in a session's first.
+	// In an entry, only if it is new.
 	FromMs int64 `protobuf:"varint,4,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
 	ToMs   int64 `protobuf:"varint,5,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
 	// In bytes a second, at to_ms.
-	UplinkRate   uint64 `protobuf:"varint,6,opt,name=uplink_rate,json=uplinkRate,proto3" json:"uplink_rate,omitempty"`
-	DownlinkRate uint64 `protobuf:"varint,7,opt,name=downlink_rate,json=downlinkRate,proto3" json:"downlink_rate,omitempty"`
-	// It is the session's running total, and takes the place of all earlier counts and estimates. From version 7.
-	Replaces      bool `protobuf:"varint,8,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	UplinkRate    uint64 `protobuf:"varint,6,opt,name=uplink_rate,json=uplinkRate,proto3" json:"uplink_rate,omitempty"`
+	DownlinkRate  uint64 `protobuf:"varint,7,opt,name=downlink_rate,json=downlinkRate,proto3" json:"downlink_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1564,13 +1562,6 @@ func (x *Usage) GetDownlinkRate() uint64 {
 		return x.DownlinkRate
 	}
 	return 0
-}
-
-func (x *Usage) GetReplaces() bool {
-	if x != nil {
-		return x.Replaces
-	}
-	return false
 }
 
 // Scene is what a webhook may need to say about an event, and a later owner could not tell from the event alone.
@@ -5491,7 +5482,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"reconnects\x18\x12 \x01(\rR\n" +
 	"reconnects\x12(\n" +
-	"\x05usage\x18\x13 \x01(\v2\x12.lantern.log.UsageR\x05usage\"\xe9\x01\n" +
+	"\x05usage\x18\x13 \x01(\v2\x12.lantern.log.UsageR\x05usage\"\xd3\x01\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06uplink\x18\x01 \x01(\x04R\x06uplink\x12\x1a\n" +
 	"\bdownlink\x18\x02 \x01(\x04R\bdownlink\x12\x1c\n" +
@@ -5500,8 +5491,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x05to_ms\x18\x05 \x01(\x03R\x04toMs\x12\x1f\n" +
 	"\vuplink_rate\x18\x06 \x01(\x04R\n" +
 	"uplinkRate\x12#\n" +
-	"\rdownlink_rate\x18\a \x01(\x04R\fdownlinkRate\x12\x1a\n" +
-	"\breplaces\x18\b \x01(\bR\breplaces\"\x9a\x01\n" +
+	"\rdownlink_rate\x18\a \x01(\x04R\fdownlinkRateJ\x04\b\b\x10\t\"\x9a\x01\n" +
 	"\x05Scene\x12.\n" +
 	"\x06roster\x18\x01 \x01(\v2\x16.lantern.signal.RosterR\x06roster\x12\x1d\n" +
 	"\n" +

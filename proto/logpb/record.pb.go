@@ -158,7 +158,7 @@ type Claim struct {
 	// If that owner was not heard after an outage, in which it may have died: how long before time_us the outage began.
 	OutageUs uint64 `protobuf:"varint,700,opt,name=outage_us,json=outageUs,proto3" json:"outage_us,omitempty"`
 	// Until when the previous owner is taken to have run, on the shard's clock. Bills are estimated up to it.
-	// Unset after a drain, and if a new era finds the room on a disk. From version 7.
+	// Unset after a drain, and if a new era finds the room on a disk. Only a room of version 7 or later reads it.
 	LastRanUs int64 `protobuf:"varint,860,opt,name=last_ran_us,json=lastRanUs,proto3" json:"last_ran_us,omitempty"`
 	// May be set for a new room: its log begins with no meeting, as if one had ended. From version 4.
 	NoMeeting bool `protobuf:"varint,110,opt,name=no_meeting,json=noMeeting,proto3" json:"no_meeting,omitempty"`

@@ -74,6 +74,9 @@ func (stopForwarding) begin(part *partition) answering {
 }
 
 func (export) begin(part *partition) answering {
+	for _, p := range part.peers {
+		p.tellBytes()
+	}
 	handshakes, parts := part.exportHandshakes(), part.media.ExportParts()
 	return part.encode(func(now time.Duration) (*clusterpb.HandoffState, bool) {
 		piece, more := parts(now)

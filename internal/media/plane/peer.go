@@ -173,8 +173,7 @@ func (p *peer) receiveMedia(datagram []byte) bool {
 	if now-p.heard >= heardPrecision {
 		p.heard = now
 		p.handle.heard.Store(int64(now))
-		p.receivedBytes.tell(&p.handle.receivedBytes)
-		p.sentBytes.tell(&p.handle.sentBytes)
+		p.tellBytes()
 	}
 	if now-p.heardRTP >= heardPrecision && forward.IsRTP(datagram) {
 		p.heardRTP = now

@@ -29,6 +29,12 @@ func (c *byteCount) tell(total *atomic.Uint64) {
 	c.kept, c.told = 0, min(c.told+c.kept, keptShare*maxKept)
 }
 
+// tellBytes tells the owner all that was kept back.
+func (p *peer) tellBytes() {
+	p.receivedBytes.tell(&p.handle.receivedBytes)
+	p.sentBytes.tell(&p.handle.sentBytes)
+}
+
 // TakeBytes returns how much authentic SRTP and SRTCP has come from the client, and how much it has been sent, since the last call.
 func (h *Peer) TakeBytes() (received, sent uint64) {
 	return h.receivedBytes.Swap(0), h.sentBytes.Swap(0)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -38,6 +39,40 @@ func Sum(a, b *logpb.Tally) *logpb.Tally {
 		Freezes:             sumFreezes(a.GetFreezes(), b.GetFreezes()),
 		Usage:               sumUsage(a.GetUsage(), b.GetUsage()),
 	}
+}
+
+// Unlogged returns what must be added to a session's logged tally, which may be nil, to make a later total. It leaves out the bytes.
+func Unlogged(logged, total *logpb.Tally) *logpb.Tally {
+	if logged == nil {
+		logged = &logpb.Tally{}
+	}
+	t := proto.CloneOf(total)
+	t.MeasuredMs -= logged.MeasuredMs
+	t.UplinkPackets, t.UplinkLost = t.UplinkPackets-logged.UplinkPackets, t.UplinkLost-logged.UplinkLost
+	t.DownlinkPackets, t.DownlinkLost = t.DownlinkPackets-logged.DownlinkPackets, t.DownlinkLost-logged.DownlinkLost
+	t.RoundTripSumMs, t.RoundTrips = t.RoundTripSumMs-logged.RoundTripSumMs, t.RoundTrips-logged.RoundTrips
+	t.FairMs, t.PoorMs, t.AwayMs = t.FairMs-logged.FairMs, t.PoorMs-logged.PoorMs, t.AwayMs-logged.AwayMs
+	t.Reconnects -= logged.Reconnects
+	if t.LongestHandoffGapMs == logged.LongestHandoffGapMs {
+		t.LongestHandoffGapMs = 0
+	}
+	t.Freezes, t.Usage = unloggedFreezes(logged.Freezes, t.Freezes), nil
+	return t
+}
+
+// unloggedFreezes changes the total. The longest stay in it, since a sum lists none twice.
+func unloggedFreezes(logged, total *signalpb.Freezes) *signalpb.Freezes {
+	if proto.Equal(logged, total) {
+		return nil
+	}
+	for _, before := range logged.GetByCause() {
+		for _, now := range total.GetByCause() {
+			if now.Cause == before.Cause {
+				now.Count, now.TotalMs = now.Count-before.Count, now.TotalMs-before.TotalMs
+			}
+		}
+	}
+	return total
 }
 
 // WithPaths returns a list of paths with any that are new, while there is room.
@@ -81,9 +116,9 @@ func spanOf(f *signalpb.Freeze) Span {
 	return Span{from, from + time.Duration(f.LengthMs)*time.Millisecond}
 }
 
-// Of returns the summary of a session until now, from what the log has of it and what its owner has measured since.
-func Of(m *logpb.Member, unlogged *logpb.Tally, now time.Duration) *signalpb.Summary {
-	t := Sum(m.Tally, unlogged)
+// Of returns the summary of a session until now, from all that has been measured of it. That may be nil.
+func Of(m *logpb.Member, total *logpb.Tally, now time.Duration) *signalpb.Summary {
+	t := cmp.Or(total, &logpb.Tally{})
 	s := &signalpb.Summary{
 		Participant: m.Participant.GetId(), Identity: m.Participant.GetIdentity(), Seconds: seconds(t.MeasuredMs),
 		Device: t.Device, Paths: t.Paths, Relayed: t.Relayed, Reconnects: t.Reconnects, Drains: m.Drains, Crashes: m.Crashes,

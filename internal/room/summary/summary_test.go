@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -74,5 +77,32 @@ func TestWhatWasNotMeasuredIsUnset(t *testing.T) {
 	s := Of(player, &logpb.Tally{MeasuredMs: 20_000}, 61*time.Second)
 	if s.Seconds != 60 || s.UnmeasuredSeconds != 40 || s.Freezes != nil || s.Uplink != nil || s.Downlink != nil || s.RoundTripMs != nil || s.LongestHandoffGapMs != nil {
 		t.Errorf("the summary is %v", s)
+	}
+}
+
+// Every number is set, so that a new one cannot be left out of Unlogged.
+func TestWhatIsUnloggedAddsUpToTheTotal(t *testing.T) {
+	part := func(n uint32, cause string) *logpb.Tally {
+		tally := &logpb.Tally{Paths: []string{cause}}
+		fields := tally.ProtoReflect().Descriptor().Fields()
+		for i := range fields.Len() {
+			switch field := fields.Get(i); field.Default().Interface().(type) {
+			case uint32:
+				tally.ProtoReflect().Set(field, protoreflect.ValueOf(n))
+			case uint64:
+				tally.ProtoReflect().Set(field, protoreflect.ValueOf(uint64(n)))
+			case int64:
+				tally.ProtoReflect().Set(field, protoreflect.ValueOf(int64(n)))
+			}
+		}
+		from := time.Duration(n) * time.Minute
+		new(Counter).Count(tally, Span{from, from + time.Duration(n)*time.Second}, cause, "")
+		return tally
+	}
+	logged := Sum(part(1, Link), part(2, Sender))
+	for _, total := range []*logpb.Tally{logged, Sum(logged, part(3, Link)), Sum(logged, part(4, Server))} {
+		if got := Sum(logged, Unlogged(logged, total)); !proto.Equal(got, total) {
+			t.Errorf("{%v} comes back as {%v}", total, got)
+		}
 	}
 }

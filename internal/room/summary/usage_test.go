@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -36,20 +39,21 @@ var streams = map[string]func(*rand.Rand) func() uint64{
 // playSession has owners count a stream as they do, and crash at some seconds. It returns the true bytes, the counted ones, and the number of writes.
 func playSession(next func() uint64, seconds int, crashes map[int]bool) (truth, counted uint64, writes int) {
 	var logged *logpb.Tally
-	unlogged, lastWrite := new(logpb.Tally), 0
+	meter, lastWrite := NewMeter(nil, 0), 0
 	for second := 1; second <= seconds; second++ {
 		now, bytes := time.Duration(second)*time.Second, next()
 		truth += bytes
 		if crashes[second] {
-			logged, unlogged = AfterCrash(logged, now.Milliseconds()), new(logpb.Tally)
+			logged = AfterCrash(logged, now.Milliseconds())
+			meter = NewMeter(logged.GetUsage(), now)
 			continue
 		}
-		CountBytes(logged, unlogged, Bytes{Downlink: bytes}, Span{now - time.Second, now})
-		if second-lastWrite >= 2 && ForecastIsWrong(logged.GetUsage(), unlogged.Usage) {
-			logged, unlogged, lastWrite, writes = Sum(logged, unlogged), new(logpb.Tally), second, writes+1
+		meter.Count(Bytes{Downlink: bytes}, now)
+		if second-lastWrite >= 2 && meter.ForecastIsWrong(logged.GetUsage()) {
+			logged, lastWrite, writes = Replay(logged, &logpb.Tally{Usage: meter.Total()}, version.Current), second, writes+1
 		}
 	}
-	return truth, Sum(logged, unlogged).Usage.Downlink, writes
+	return truth, meter.Total().Downlink, writes
 }
 
 func TestASessionOfTenMinutesIsCountedWithinOnePercentThroughCrashes(t *testing.T) {
@@ -82,5 +86,32 @@ func TestNoTimeIsEstimatedTwiceOrWithoutAnOwner(t *testing.T) {
 func TestReportsAloneAreNeverLogged(t *testing.T) {
 	if _, _, writes := playSession(func() uint64 { return 200 }, 3600, nil); writes > 0 {
 		t.Errorf("an hour without media takes %d writes", writes)
+	}
+}
+
+func TestARateDoesNotDependOnHowOftenBytesAreCounted(t *testing.T) {
+	for _, every := range []time.Duration{25 * time.Millisecond, 250 * time.Millisecond, time.Second} {
+		meter := NewMeter(nil, 0)
+		for now := every; now <= 2*time.Second; now += every {
+			meter.Count(Bytes{Uplink: uint64(80 * every.Milliseconds())}, now)
+		}
+		if rate := meter.Total().UplinkRate; rate != 80_000 {
+			t.Errorf("80,000 bytes a second, counted every %v, have a rate of %d", every, rate)
+		}
+	}
+}
+
+func TestTotalsAndIncrementsLeaveTheSameLog(t *testing.T) {
+	const totals, increments = version.RunningTotals, version.RunningTotals - 1
+	var byTotals, byIncrements *logpb.Tally
+	meter := NewMeter(nil, time.Second)
+	for now := 2 * time.Second; now <= 6*time.Second; now += time.Second {
+		meter.Count(Bytes{Uplink: 3000, Downlink: 50_000}, now)
+		total := &logpb.Tally{Usage: meter.ToLog(byTotals.GetUsage(), totals)}
+		byTotals = Replay(Replay(byTotals, total, totals), total, totals) // A repeat does no harm.
+		byIncrements = Replay(byIncrements, &logpb.Tally{Usage: meter.ToLog(byIncrements.GetUsage(), increments)}, increments)
+	}
+	if !proto.Equal(byTotals, byIncrements) || !proto.Equal(byTotals.Usage, meter.Total()) {
+		t.Errorf("totals come to {%v}, and increments to {%v}", byTotals, byIncrements)
 	}
 }

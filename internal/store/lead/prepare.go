@@ -113,7 +113,23 @@ func (t *Term) claim(move placement.Move, loaded uint64) {
 			claim.OutageUs = uint64((led + t.outage).Microseconds())
 		}
 	}
+	if move.Cause == logpb.Claim_CAUSE_FAILED || move.Cause == logpb.Claim_CAUSE_RELEASED {
+		claim.LastRanUs = t.pendingBatch.Header.Time - t.stoppedFor(move).Microseconds()
+	}
 	r.Moves, r.loaded, r.Claims = append(r.Moves, move), append(r.loaded, loaded), append(r.Claims, t.pendingBatch.PutClaim(move.Room, claim))
+}
+
+// stoppedFor returns for how long the owner of a room that is being taken over may not have run it.
+func (t *Term) stoppedFor(move placement.Move) time.Duration {
+	last, led := t.pendingBatch.Holder(move.Room), t.now.Sub(t.woke)
+	stopped := max(t.Placer.Stopped(last.GetOwner().GetId()), move.Released)
+	unheardSinceOutage := led < stopped+staleHeartbeats
+	// The store itself releases a room that it has found on an old disk, whose worker may have left it long ago.
+	onlyOnDisk := move.Cause == logpb.Claim_CAUSE_RELEASED && last.GetLineage() != t.cfg.Lineage
+	if t.outage > 0 && (unheardSinceOutage || onlyOnDisk) {
+		return max(stopped, led+t.outage)
+	}
+	return stopped
 }
 
 func (t *Term) sendPrepare(p *preparation, clock int64) {

@@ -89,7 +89,9 @@ func (t *Term) lacksSomeOf(h holder) bool {
 		_, _, listed := t.placeInChain(h.GetRoom())
 		return listed && h.worker.heardLost //mutant:recall-after-loss
 	}
-	return t.isAhead(h.worker, h.Holding) || h.worker.heardLost && !t.owns(h.worker, h.Holding) && h.isPast(stored.Written())
+	// A new era ends the room's sessions, and only their owner has their bills.
+	interrupted := stored.Claim.GetPreviousEra() != 0 && stored.Claim.GetPreviousEpoch() == h.GetEpoch() //mutant:recall-bills
+	return interrupted || t.isAhead(h.worker, h.Holding) || h.worker.heardLost && !t.owns(h.worker, h.Holding) && h.isPast(stored.Written())
 }
 
 // callRoll moves the roll call on, and reports whether the shard must still wait for it.

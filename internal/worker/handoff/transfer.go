@@ -91,7 +91,7 @@ func Decode(parts *clusterpb.Parts) (*clusterpb.HandoffState, error) {
 			state.TalkerSlots = part.TalkerSlots
 		}
 		state.Backlogs, state.Tallies = append(state.Backlogs, part.Backlogs...), append(state.Tallies, part.Tallies...)
-		state.Handshakes = append(state.Handshakes, part.Handshakes...)
+		state.Handshakes, state.Totals = append(state.Handshakes, part.Handshakes...), append(state.Totals, part.Totals...)
 		if part.Demands != nil {
 			state.Demands = part.Demands
 		}

@@ -146,6 +146,6 @@ func (d *incomingDrain) importState(state *clusterpb.HandoffState) {
 			demand.importState(layers, d.began)
 		}
 	}
-	o.summaries.importState(state.Tallies)
+	o.summaries.importState(state)
 	o.begin()
 }

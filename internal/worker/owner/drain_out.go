@@ -159,7 +159,8 @@ func (d *outgoingDrain) exported(parts *clusterpb.Parts) {
 	if o.phase != Relaying {
 		return
 	}
-	own := &clusterpb.HandoffState{Demands: map[uint32]uint32{}, Tallies: o.summaries.export()}
+	own := &clusterpb.HandoffState{Demands: map[uint32]uint32{}}
+	o.summaries.export(own)
 	for id, d := range o.demands.byTrack {
 		own.Demands[id] = d.layers
 	}

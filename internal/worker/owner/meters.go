@@ -14,86 +14,80 @@ import (
 
 const (
 	// The standby is told of a person's bytes whenever they have grown by one part in readingStep.
-	readingStep = 400
-	// staleReading is how long before a crash a reading may have been taken. One of everybody's rounds may be lost.
-	staleReading = 2*readings.RoundEvery + readings.RoundEvery/4
+	// It is also told when they should have by their rates, and by leastStep. So a silence means that it no longer hears the owner.
+	readingStep, leastStep = 400, 2000
+	// readingDelay is how late the next reading may be taken, on a busy worker.
+	readingDelay = 100 * time.Millisecond
 	// settleWithin is how long a successor waits for readings that another worker has had as the standby.
 	settleWithin = 3 * time.Second
 )
 
 // usage counts a person's bytes.
 type usage struct {
-	// uncounted are those since metered, which her tally has yet to get.
-	uncounted summary.Bytes
-	metered   time.Duration
-	// unread are those since her last reading, and step how many are worth another.
+	summary.Meter
+	// unread are those since her last reading, and step how many are worth another. One is due at nextReading in any case.
 	unread, step summary.Bytes
-	// tallied says that the log has been told of her bytes since then. A successor takes no reading that is older than the log.
-	tallied bool
-	// unsettled is nil unless her count has an estimate for the last owner, which a reading may yet replace.
-	unsettled *unsettled
+	nextReading  time.Duration
+	// unsettled says that her count has an estimate for the last owner, which a reading may yet replace. That must not be older than loggedAt.
+	unsettled bool
+	loggedAt  time.Duration
 	// receiver names the hidden participant that a LiveKit client may have for its second peer connection. Its bytes are hers.
 	receiver   string
 	isReceiver bool
 }
 
-type unsettled struct {
-	// notBefore is the time of the oldest reading that is better than the estimate.
-	notBefore time.Duration
-	// since are those that this owner has counted.
-	since summary.Bytes
-}
-
-func newUsage(p *person, now time.Duration) usage {
-	u := usage{metered: now, isReceiver: model.IsReceiver(p.identity)}
+func newUsage(p *person, logged *logpb.Usage, now time.Duration) usage {
+	u := usage{Meter: summary.NewMeter(logged, now), isReceiver: model.IsReceiver(p.identity)}
 	if p.peer.Transport.GatewayDTLS {
 		u.receiver = model.ReceiverIdentity(p.identity)
 	}
 	return u
 }
 
+// total returns nil for a second connection.
+func (u *usage) total() *logpb.Usage {
+	if u.isReceiver {
+		return nil
+	}
+	return u.Total()
+}
+
 // meters counts people's bytes, tells the standby of them, and takes what a crashed owner had told it.
 type meters struct {
 	*ownership
 	people people
+	// streaming reports whether anybody in the room has lately sent media.
+	streaming func() bool
 	// asked is set while a reading waits for its turn. Any goroutine may use it.
 	asked atomic.Bool
 	// settleBy is when a takeover stops waiting for readings.
 	settleBy time.Duration
 }
 
-// collect takes a person's bytes from the media plane.
-func (m *meters) collect(p *person) {
-	transports := [2]*person{p}
-	if p.usage.receiver != "" {
-		transports[1] = m.people[m.state.Identified(p.usage.receiver).GetParticipant().GetId()]
-	}
-	for _, each := range transports {
-		if each != nil {
-			var more summary.Bytes
-			more.Uplink, more.Downlink = each.peer.TakeBytes()
-			p.usage.uncounted.Add(more)
-			p.usage.unread.Add(more)
-		}
-	}
-}
-
-// count brings a person's unlogged tally up to date.
+// count takes a person's bytes from the media plane.
 func (m *meters) count(p *person, now time.Duration) {
 	if p.usage.isReceiver {
 		return
 	}
-	m.collect(p)
-	if m.state.Version() >= version.Usage {
-		summary.CountBytes(m.state.Member(p.id).GetTally(), p.unlogged, p.usage.uncounted, summary.Span{From: p.usage.metered, To: now})
-		m.settle(p, now)
+	transports := [2]*person{p}
+	if p.usage.receiver != "" {
+		transports[1] = m.people[m.state.Identified(p.usage.receiver).GetParticipant().GetId()]
 	}
-	p.usage.uncounted, p.usage.metered = summary.Bytes{}, now
+	var more summary.Bytes
+	for _, each := range transports {
+		if each != nil {
+			uplink, downlink := each.peer.TakeBytes()
+			more.Add(summary.Bytes{Uplink: uplink, Downlink: downlink})
+		}
+	}
+	p.usage.Count(more, now)
+	p.usage.unread.Add(more)
 }
 
-// countLast comes before a transport ends.
+// countLast comes before a transport ends, or its total is used.
 func (m *meters) countLast(of *person) {
 	m.count(of, m.clock())
+	m.settle(of, m.clock())
 	if !of.usage.isReceiver {
 		return
 	}
@@ -104,75 +98,70 @@ func (m *meters) countLast(of *person) {
 	}
 }
 
-// read tells the standby, which may be nil, of everybody's bytes, or of those that have grown by a step.
+// read tells the standby, which may be nil, of everybody's bytes, or of those whose reading is due.
 func (m *meters) read(standby *logpb.Worker, everybody bool) {
 	m.asked.Store(false)
-	if standby == nil || !m.forwarding() || m.state.Version() < version.Usage {
+	if standby == nil || !m.forwarding() || m.state.Version() < version.RunningTotals {
 		return
 	}
 	var taken []*clusterpb.Reading
+	now := m.clock()
 	for _, p := range m.people {
 		u := &p.usage
 		if u.isReceiver {
 			continue
 		}
-		m.collect(p)
-		grown := u.unread.Uplink > u.step.Uplink || u.unread.Downlink > u.step.Downlink //mutant:read-on-growth
-		if !everybody && !grown && !u.tallied {
+		m.count(p, now)
+		grown := u.unread.Uplink > u.step.Uplink || u.unread.Downlink > u.step.Downlink
+		due := grown || now >= u.nextReading //mutant:read-on-growth
+		if !everybody && !due {
 			continue
 		}
-		if r := m.reading(p); r.GetUplink()+r.GetDownlink() > 0 {
-			taken = append(taken, r)
-			u.unread, u.step = summary.Bytes{}, summary.Bytes{Uplink: r.Uplink / readingStep, Downlink: r.Downlink / readingStep}
+		if r := u.read(now, m.streaming()); r.Uplink+r.Downlink > 0 {
+			r.Participant, taken = p.id, append(taken, r)
 		}
-		u.tallied = false
 	}
-	m.host.Readings.Add(standby, &clusterpb.RoomReadings{Room: m.name, Epoch: m.epoch, TimeMs: m.clock().Milliseconds(), People: taken})
+	m.host.Readings.Add(standby, &clusterpb.RoomReadings{Room: m.name, Epoch: m.epoch, TimeMs: now.Milliseconds(), People: taken})
 }
 
-// reading returns nil for somebody whose leave is on its way to the log.
-func (m *meters) reading(p *person) *clusterpb.Reading {
-	member := m.state.Member(p.id)
-	if member == nil {
-		return nil
+// read takes a reading, and says when the next is due. A room that is not streaming is read only in rounds.
+func (u *usage) read(now time.Duration, streaming bool) *clusterpb.Reading {
+	total, wait := u.Total(), readings.RoundEvery
+	u.unread, u.step = summary.Bytes{}, summary.Bytes{Uplink: total.Uplink / readingStep, Downlink: total.Downlink / readingStep}
+	if rate := total.UplinkRate + total.DownlinkRate; streaming && rate > 0 {
+		wait = min(wait, time.Duration(max(u.step.Uplink+u.step.Downlink, leastStep)*1000/rate)*time.Millisecond)
 	}
-	whole := summary.Whole(member.Tally.GetUsage(), p.unlogged.Usage)
-	r := &clusterpb.Reading{
-		Participant: p.id, Uplink: whole.GetUplink() + p.usage.uncounted.Uplink, Downlink: whole.GetDownlink() + p.usage.uncounted.Downlink,
-		Estimated: whole.GetEstimated(), FromMs: whole.GetFromMs(),
+	u.nextReading = now + wait
+	return &clusterpb.Reading{
+		Uplink: total.Uplink, Downlink: total.Downlink, Estimated: total.Estimated, FromMs: total.FromMs,
+		NextWithinMs: uint32((wait + readingDelay).Milliseconds()),
 	}
-	if whole == nil {
-		r.FromMs = p.usage.metered.Milliseconds()
-	}
-	return r
 }
 
 // awaitReadings begins a takeover's wait for them. A drain's handoff state has the counts instead.
 func (m *meters) awaitReadings() {
-	if m.claim.Previous == nil || m.claim.Cause == logpb.Claim_CAUSE_DRAINED {
+	if m.claim.Previous == nil || m.claim.Cause == logpb.Claim_CAUSE_DRAINED || m.state.Version() < version.RunningTotals {
 		return
 	}
 	m.settleBy = m.clock() + settleWithin
 	m.host.Readings.Replaced(m.name, m.epoch, claimedAt(m.claim))
-	ran := time.Duration(m.state.LastRanUs(m.claim)) * time.Microsecond
 	for _, p := range m.people {
-		logged := time.Duration(m.state.Member(p.id).GetTally().GetUsage().GetToMs()) * time.Millisecond
-		p.usage.unsettled = &unsettled{notBefore: max(ran-staleReading, logged)}
+		p.usage.unsettled = true
+		p.usage.loggedAt = time.Duration(p.member.Tally.GetUsage().GetToMs()) * time.Millisecond
 	}
 }
 
-// settle replaces a person's estimate, if the owner that crashed had lately read her meter.
+// settle replaces a person's estimate, if the standby was hearing the last owner until that stopped.
 func (m *meters) settle(p *person, now time.Duration) {
-	u := p.usage.unsettled
-	if u == nil || now > m.settleBy {
+	if !p.usage.unsettled || now > m.settleBy {
 		return
 	}
-	u.since.Add(p.usage.uncounted)
 	r := m.host.Readings.Latest(m.name, p.id)
 	ofThisMeeting := r.Reading != nil && r.Epoch >= uint64(m.state.MeetingID()) && r.Epoch < m.epoch
-	recent := r.Time >= u.notBefore //mutant:stale-reading
+	nextDue := r.Time + time.Duration(r.GetNextWithinMs())*time.Millisecond
+	recent := r.Time >= p.usage.loggedAt && nextDue.Microseconds() >= m.claim.LastRanUs //mutant:stale-reading
 	if ofThisMeeting && recent {
-		p.usage.unsettled = nil
-		summary.Settle(p.unlogged, &logpb.Usage{Uplink: r.Uplink, Downlink: r.Downlink, Estimated: r.Estimated, FromMs: r.FromMs}, u.since)
+		p.usage.unsettled = false
+		p.usage.Correct(&logpb.Usage{Uplink: r.Uplink, Downlink: r.Downlink, Estimated: r.Estimated, FromMs: r.FromMs})
 	}
 }

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -84,7 +85,7 @@ func New(host *Host, shard int, assign *clusterpb.Assign, prepared *Preparation)
 	o.talkers = &talkers{ownership: shared, people: o.people, audience: o.audience}
 	o.qualities = &qualities{ownership: shared, people: o.people, audience: o.audience}
 	o.summaries = &summaries{ownership: shared, journal: o.journal, people: o.people, senders: map[uint32]*person{}}
-	o.meters = &meters{ownership: shared, people: o.people}
+	o.meters = &meters{ownership: shared, people: o.people, streaming: o.media.Streaming}
 	o.summaries.meters = o.meters
 	o.journal.summariesOf = o.summaries.endedBy
 	o.guestList = &guestList{ownership: shared, journal: o.journal, audience: o.audience}
@@ -254,12 +255,12 @@ func (o *Owner) apply(entry *logpb.Entry) {
 
 func (o *Owner) addPerson(member *logpb.Member) *person {
 	p := newPerson(member, o.awake)
-	p.unlogged, p.counted = &logpb.Tally{Participant: p.id}, o.clock()
+	p.member, p.unlogged, p.counted = cmp.Or(o.state.Member(p.id), member), &logpb.Tally{Participant: p.id}, o.clock()
 	o.people[p.id] = p
 	o.regulars.joined(member.Participant.GetIdentity(), p.id)
 	o.views.add(member)
 	o.transports.connect(p, member)
-	p.usage = newUsage(p, o.clock())
+	p.usage = newUsage(p, member.Tally.GetUsage(), o.clock())
 	return p
 }
 

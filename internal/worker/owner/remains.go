@@ -4,6 +4,7 @@ import (
 	"sort"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -26,8 +27,11 @@ func (o *Owner) remains() *clusterpb.ToStore {
 	state := o.state.Snapshot()
 	// A later owner may have been lost with the log, and have used the next blocks. So the next claim is a break.
 	state.Unvouched = true //mutant:recall-breaks
-	// A new era ends every session before its owner has begun, and only this one has their whole counts.
-	state.LastSummaries = o.summaries.endedBy(room.End(signalpb.End_REASON_STORE_RESET).Event)
+	state.Members = o.summaries.withTotals(state.Members)
+	// A new era ends every session before its owner has begun, and only this one knows who is still there.
+	if o.state.Version() >= version.RunningTotals {
+		state.LastSummaries = o.summaries.endedBy(room.End(signalpb.End_REASON_STORE_RESET).Event)
+	}
 	return remainsMessage(&clusterpb.Remains{
 		Log: &logpb.Log{
 			Room: o.name, Claim: o.claim, Snapshot: mustMarshal(state), SnapshotPosition: j.Last(),

@@ -5,9 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/media/forward"
 	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/internal/room/summary"
+	"github.com/lanternwork/lantern/internal/version"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -30,7 +34,9 @@ const (
 
 // experience is what this owner knows of how a participant's call is going.
 type experience struct {
-	// unlogged is what has been measured since the last tally, until counted.
+	// member has her logged tally. It is the state's, and is kept here past a leave that a drain's claim may fence.
+	member *logpb.Member
+	// unlogged is what has been measured since the last tally, until counted. Her bytes are in usage.
 	unlogged *logpb.Tally
 	counted  time.Duration
 	// troubleLogged is when a tally with trouble in it last was.
@@ -149,8 +155,8 @@ func (s *summaries) tick(now time.Duration) {
 	for id, p := range s.people {
 		s.sample(p, now)
 		s.judge(p, now-evidenceWait)
-		if member := s.state.Member(id); mayLog && member != nil && p.tallyIsDue(member, now) {
-			due = append(due, p.takeTally(now))
+		if mayLog && s.state.Member(id) != nil && p.tallyIsDue(now) {
+			due = append(due, s.takeTally(p, now))
 		}
 	}
 	if len(due) > 0 {
@@ -166,6 +172,7 @@ func (s *summaries) tick(now time.Duration) {
 // sample counts the time since the last call, as having been the way that the connection is now.
 func (s *summaries) sample(p *person, now time.Duration) {
 	s.meters.count(p, now)
+	s.meters.settle(p, now)
 	t, c := p.unlogged, &p.connection
 	interval, elapsedMs := summary.Span{From: p.counted, To: now}, uint64(max(now.Milliseconds()-p.counted.Milliseconds(), 0))
 	p.counted, t.MeasuredMs, t.Relayed = now, t.MeasuredMs+elapsedMs, t.Relayed || p.peer.Transport.Relayed
@@ -226,10 +233,10 @@ func troubled(t *logpb.Tally) bool {
 }
 
 // tallyIsDue is false for somebody without media, so that an idle room writes nothing.
-func (e *experience) tallyIsDue(member *logpb.Member, now time.Duration) bool {
-	t, before := e.unlogged, time.Duration(member.Tally.GetMeasuredMs())*time.Millisecond
+func (e *experience) tallyIsDue(now time.Duration) bool {
+	t, before := e.unlogged, time.Duration(e.member.Tally.GetMeasuredMs())*time.Millisecond
 	switch {
-	case summary.ForecastIsWrong(member.Tally.GetUsage(), t.Usage):
+	case !e.usage.isReceiver && e.usage.ForecastIsWrong(e.member.Tally.GetUsage()):
 		return true
 	case t.UplinkPackets+t.DownlinkPackets == 0 && t.Freezes == nil:
 		return false
@@ -239,24 +246,34 @@ func (e *experience) tallyIsDue(member *logpb.Member, now time.Duration) bool {
 	return time.Duration(t.MeasuredMs)*time.Millisecond >= min(max(before, firstTally), calmTally)
 }
 
-func (e *experience) takeTally(now time.Duration) *logpb.Tally {
-	t := e.unlogged
-	e.unlogged, e.usage.tallied = &logpb.Tally{Participant: t.Participant}, true
+func (s *summaries) takeTally(p *person, now time.Duration) *logpb.Tally {
+	t := p.unlogged
+	p.unlogged = &logpb.Tally{Participant: t.Participant}
+	p.usage.nextReading = now // A successor takes no reading that is older than the log.
 	if troubled(t) {
-		e.troubleLogged = now
+		p.troubleLogged = now
+	}
+	if !p.usage.isReceiver {
+		t.Usage = p.usage.ToLog(p.member.Tally.GetUsage(), s.state.Version())
 	}
 	return t
 }
 
-// of returns the summary of a session so far.
-func (s *summaries) of(member *logpb.Member) *signalpb.Summary {
-	now, p := s.clock(), s.people[member.Participant.Id]
+// total returns all that has been measured of a session until now, logged or not.
+func (s *summaries) total(member *logpb.Member) *logpb.Tally {
+	p := s.people[member.Participant.Id]
 	if p == nil { // Her join has yet to commit.
-		return summary.Of(member, nil, now)
+		return member.Tally
 	}
 	s.meters.countLast(p)
-	uncounted := &logpb.Tally{MeasuredMs: uint64(max(now-p.counted, 0).Milliseconds())}
-	return summary.Of(member, summary.Sum(p.unlogged, uncounted), now)
+	total := summary.Sum(member.Tally, p.unlogged)
+	total.MeasuredMs, total.Usage = total.MeasuredMs+uint64(max(s.clock()-p.counted, 0).Milliseconds()), p.usage.total()
+	return total
+}
+
+// of returns the summary of a session so far.
+func (s *summaries) of(member *logpb.Member) *signalpb.Summary {
+	return summary.Of(member, s.total(member), s.clock())
 }
 
 // endedBy returns the summaries of the sessions that an event is about to end.
@@ -282,22 +299,44 @@ func (s *summaries) endedBy(event *signalpb.Event) (all []*signalpb.Summary) {
 	return summary.WorstFirst(all, maxEndSummaries)
 }
 
-// export returns what a drain's successor is to go on from. The log no longer takes it from this owner.
-func (s *summaries) export() (tallies []*logpb.Tally) {
+// export adds what a drain's successor is to go on from. Those are totals, since the claim may have fenced this owner's last tallies.
+func (s *summaries) export(to *clusterpb.HandoffState) {
 	now := s.clock()
-	for _, p := range s.people {
+	for id, p := range s.people {
 		s.sample(p, now)
 		s.judge(p, now)
-		tallies = append(tallies, p.unlogged)
-	}
-	return tallies
-}
-
-func (s *summaries) importState(tallies []*logpb.Tally) {
-	now := s.clock()
-	for _, tally := range tallies {
-		if p := s.people[tally.Participant]; p != nil {
-			p.unlogged, p.counted = tally, now
+		total := s.total(p.member)
+		total.Participant = id
+		to.Totals = append(to.Totals, total) //mutant:hand-totals-over
+		if s.state.Version() < version.RunningTotals {
+			to.Tallies = append(to.Tallies, s.takeTally(p, now))
 		}
 	}
+}
+
+func (s *summaries) importState(from *clusterpb.HandoffState) {
+	now := s.clock()
+	goOn := func(p *person, total *logpb.Tally) {
+		p.unlogged, p.counted = summary.Unlogged(p.member.Tally, total), now
+		p.unlogged.Participant, p.usage.Meter = p.id, summary.NewMeter(total.Usage, now)
+	}
+	for _, unlogged := range from.Tallies { // An owner of the last release sends only these.
+		if p := s.people[unlogged.Participant]; p != nil {
+			goOn(p, summary.Sum(p.member.Tally, unlogged))
+		}
+	}
+	for _, total := range from.Totals {
+		if p := s.people[total.Participant]; p != nil {
+			goOn(p, total)
+		}
+	}
+}
+
+// withTotals returns members as an owner hands them back, with all that it has measured of them.
+func (s *summaries) withTotals(members []*logpb.Member) (copies []*logpb.Member) {
+	for _, member := range members {
+		copied := proto.CloneOf(member)
+		copied.Tally, copies = s.total(member), append(copies, copied)
+	}
+	return copies
 }

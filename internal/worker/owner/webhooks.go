@@ -3,8 +3,10 @@ package owner
 import (
 	"context"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // webhooks is an owner's share in telling the app. The log is the queue: a successor starts
@@ -82,7 +84,7 @@ func (h *webhooks) giveUpBefore(first uint64) {
 // announceReset tells the app of a meeting whose log the store has lost, since no successor can.
 func (h *webhooks) announceReset() {
 	if h.state != nil && h.start(true) == nil && h.queue != nil {
-		h.queue.StoreReset(h.state.SceneOfEnd())
+		h.queue.StoreReset(h.state.SceneOfEnd(), h.journal.summariesOf(room.End(signalpb.End_REASON_STORE_RESET).Event)...)
 		h.cancel = nil
 	}
 }
