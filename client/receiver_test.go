@@ -250,6 +250,34 @@ func TestAllThatANewSSRCRepeatsOfAStillScreenIsPlayedOnce(t *testing.T) {
 	}
 }
 
+func TestAClipThatStartsOverOnANewSSRCIsPlayed(t *testing.T) {
+	const frames, step = 100, videoRate / 30
+	for epoch, mostLost := range map[uint64]int{1: 15, 2: 0} {
+		played := 0
+		inCall(t, func(r *rig) {
+			var index uint64
+			// show plays the clip from its keyframe, and goes back to that when it is asked for one.
+			show := func(epoch uint64, ssrc uint32) {
+				for sent, at := 0, 0; sent < frames; sent, at = sent+1, at+1 {
+					if len(takeRTCP[*rtcp.PictureLossIndication](r)) > 0 {
+						at = 0
+					}
+					index, r.timestamp = index+1, r.timestamp+step
+					r.receiver(r.protect(epoch, ssrc, index, true, vp8(uint16(index), fmt.Sprintf("%c%d.", "KD"[min(at, 1)], at))), workerOf(epoch))
+				}
+			}
+			show(1, videoSSRC)
+			route := routeOf(epoch)
+			route.Ssrcs[audioSlots] += 2
+			r.attachWith(epoch, route, false)
+			show(epoch, videoSSRC+2)
+		}, func(cfg *Config) { cfg.OnFrame = func(*Frame) { played++ } })
+		if lost := 2*frames - played; lost > mostLost {
+			t.Errorf("in epoch %d, %d frames were lost", epoch, lost)
+		}
+	}
+}
+
 // FuzzReceive gives the client any datagram, and any payload from a worker that has the keys.
 func FuzzReceive(f *testing.F) {
 	f.Add(vp8(1, "Ka."))

@@ -66,7 +66,7 @@ func (s *slot) deliver(p *Packet, now time.Duration) {
 	} else {
 		s.frames.waiting = cmp.Or(s.frames.waiting, now)
 	}
-	if s.frames.needsKeyframe(now) {
+	if s.frames.needsKeyframe(now) || s.frames.overlap.needsKeyframe() {
 		c.mu.Lock()
 		s.r.requestKeyframe(p.SSRC)
 		c.mu.Unlock()
