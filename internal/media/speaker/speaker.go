@@ -18,10 +18,11 @@ const TalkerSlots = 3
 const (
 	silence = 127
 	audible = silence - 90 // the last bit of 16-bit audio
-	speech  = silence - 50 // below this, a holder is a murmur or an open microphone
+	speech  = silence - 50 // below this, a holder is an open microphone
+	murmur  = silence - 40 // below this, a holder may be only voices in the background
 
-	// A newcomer this much louder than a holder that is not speaking takes the slot at once.
-	clearMargin = 10
+	// A newcomer takes a slot at once if it is clearMargin louder than an open microphone, or wideMargin louder than a murmur.
+	clearMargin, wideMargin = 10, 20
 	// Any other must be louder by margin for contest, with no lapse, so a cough or a click
 	// replaces nobody. Both measure the sound, and not its arrival.
 	margin  = 6
@@ -31,8 +32,8 @@ const (
 	// A holder is as loud as its loudest packet of this window and the last, which carries it
 	// over the pauses between words.
 	window = 600 * time.Millisecond
-	// One that has sent nothing at all for this long has stopped: discontinuous transmission
-	// begins only after a longer silence than any between words.
+	// One that has sent nothing at all for this long has stopped, unless it had fallen
+	// quiet first. That is a pause under discontinuous transmission.
 	stopped = 100 * time.Millisecond
 	// A track that comes in bursts is waited for longer, if they are at most this far apart.
 	longestWait = time.Second
@@ -52,6 +53,7 @@ type talkerSlot struct {
 	peak     int           // in the window that holds heard
 	lastPeak int           // in the window before it
 	heard    time.Duration // its last audible packet
+	pausing  bool          // its last packet was well below its peaks
 	disputed bool          // the last call of Follow lacked it
 	activity activity
 	cadence
@@ -114,7 +116,7 @@ func (s *talkerSlot) loudness(now time.Duration) int {
 	if s.track == 0 {
 		return -1
 	}
-	if s.overdue(now) {
+	if s.overdue(now) && !s.pausing {
 		return 0
 	}
 	peak, lastPeak := s.peaks(now)
@@ -131,7 +133,7 @@ func (s *Selector) Observe(track uint32, sound Sound, now time.Duration) (int, b
 				own.peak, own.lastPeak = own.peaks(now)
 				own.peak, own.heard = max(own.peak, loudness), now
 			}
-			own.sender = sound.Sender
+			own.sender, own.pausing = sound.Sender, loudness+clearMargin <= max(own.peak, own.lastPeak)
 			own.activity.hear(loudness, sound.Duration, now)
 			own.observe(sound, now)
 			return i, true
@@ -153,11 +155,19 @@ func (s *Selector) Observe(track uint32, sound Sound, now time.Duration) (int, b
 		return 0, false
 	}
 	c := s.contend(track, sound, now)
-	if (held >= speech || loudness < held+clearMargin) && c.spoken < contest {
+	if !drownsOut(loudness, held) && c.spoken < contest {
 		return 0, false
 	}
 	s.talkerSlots[i] = talkerSlot{track: track, sender: sound.Sender, peak: loudness, heard: now, cadence: c.cadence}
 	return i, true
+}
+
+// drownsOut reports whether a newcomer needs no contest to replace a holder.
+func drownsOut(loudness, held int) bool {
+	if held < speech {
+		return loudness >= held+clearMargin
+	}
+	return held < murmur && loudness >= held+wideMargin
 }
 
 // holdsTheRest reports whether sender has every slot but the one at place.

@@ -70,6 +70,38 @@ func TestWhoIsClipped(t *testing.T) {
 	}
 }
 
+// With discontinuous transmission, a microphone sends the first 200 ms of a pause, and then a packet every 400 ms.
+func TestAPauseWithNoPacketsCostsNoPartOfTheNextWord(t *testing.T) {
+	const word = 800 * ms
+	for name, c := range map[string]struct {
+		others uint8
+		pause  time.Duration
+	}{
+		"a short one among murmurs":       {48, 460 * ms},
+		"a short one among softer voices": {30, 460 * ms},
+		"a long one among murmurs":        {48, 3 * time.Second},
+	} {
+		var s Selector
+		var clipped time.Duration
+		for at := time.Duration(0); at < 20*time.Second; at += 20 * ms {
+			if paused := at%(word+c.pause) - word; paused < 0 {
+				if _, selected := s.hear(9, 20, start+at); !selected {
+					clipped += 20 * ms
+				}
+			} else if paused < 200*ms || paused%(400*ms) == 200*ms {
+				s.hear(9, silence, start+at)
+			}
+			for other := range uint32(TalkerSlots) {
+				s.hear(other+1, c.others, start+at)
+			}
+			s.Expire(start + at)
+		}
+		if clipped != 0 {
+			t.Errorf("%s: her words were clipped for %v", name, clipped)
+		}
+	}
+}
+
 func TestSeatsAreKeptFreedAndRestored(t *testing.T) {
 	var s Selector
 	check := func(want [TalkerSlots]uint32) {
