@@ -88,6 +88,11 @@ func (g *gateways) vacancies(ctx context.Context) ([]string, error) {
 	return answer.Rooms, err
 }
 
+func (g *gateways) stop(ctx context.Context, room, id string) error {
+	_, err := call(ctx, g, http.MethodPost, admin.Path("rooms", room, "recordings", id, "stop"), nil, new(adminpb.Recording))
+	return err
+}
+
 func (g *gateways) report(ctx context.Context, report *adminpb.RecorderReport) (*adminpb.Assignment, error) {
 	return call(ctx, g, http.MethodPost, admin.ReportPath, report, new(adminpb.Assignment))
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/recorder/ffmpeg"
 	"github.com/lanternwork/lantern/internal/recorder/parts"
 	"github.com/lanternwork/lantern/internal/recorder/storage"
@@ -72,6 +73,9 @@ func (j *job) run(wanted context.Context) {
 	var failure error
 	began := time.Now()
 	if j.running.Err() == nil {
+		if !j.isStream() {
+			go j.stopIfClosed()
+		}
 		failure = j.record()
 	}
 	ended := j.clock.now()
@@ -95,6 +99,21 @@ func (j *job) run(wanted context.Context) {
 	j.release()
 	j.confirm()
 	j.log.Info("gave a recording up")
+}
+
+// stopIfClosed stops a recording whose files have been made already, as when a restored store has lost its stop.
+func (j *job) stopIfClosed() {
+	for {
+		closed, err := parts.IsClosed(j.running, j.place)
+		if closed {
+			j.log.Warn("stopping a recording that the storage has as finished")
+			err = j.gateways.stop(j.running, j.room, j.assigned.Recording.Id)
+			actor.Signal(j.changed)
+		}
+		if err == nil || !sleep(j.running, shortestTry) {
+			return
+		}
+	}
 }
 
 // quit ends the capture of a recorder that is stopping. The next one need not wait until this part

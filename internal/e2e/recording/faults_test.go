@@ -97,6 +97,30 @@ func TestARecorderThatDiesOrStandsStillIsReplaced(t *testing.T) {
 	})
 }
 
+// A store that is restored from before a stop has the recording running again, and finds its result in the storage.
+func TestARecordingThatTheStorageHasAsFinishedIsStopped(t *testing.T) {
+	t.Parallel()
+	m := newMeeting(t, cluster.Config{Recorders: 1}, nil)
+	m.converse()
+	id := m.record("tracks")[0]
+	place := parts.PlaceOf(m.storage(), roomName, id)
+	var first *adminpb.Recording
+	await(t, "a part to finish", func() bool {
+		found, err := parts.UnfinishedAt(t.Context(), m.storage(), place.String())
+		first = found.Recording
+		return err == nil && first.Stopped.AsTime().Sub(first.Started.AsTime()) > time.Second
+	})
+	check(t, m.cluster.Process("rec1").Kill())
+	first, err := parts.Finish(t.Context(), place, first, "")
+	check(t, err)
+	m.addRecorder()
+	m.awaitState("finished", id)
+	r := m.get(id)
+	if len(r.Files) != len(first.Files) || len(r.Holes) == 0 || r.Stopped.AsTime().Sub(r.Holes[len(r.Holes)-1].To.AsTime()) > time.Millisecond {
+		t.Errorf("it was finished as %v, and is now %v", first, r)
+	}
+}
+
 // playlistSoFar returns a copy of a live playlist that a player will not wait at the end of.
 func (m *meeting) playlistSoFar(id string) string {
 	folder := m.folder(m.get(id))

@@ -150,11 +150,13 @@ func (m *meeting) checkFiles(r *adminpb.Recording) {
 	for _, file := range r.Files {
 		names = append(names, strings.TrimLeft(file.Name, "0123456789"))
 	}
+	// A recorder that is killed may have stored a segment that it has yet to list.
+	isPlaylist := slices.Equal(names, []string{"index.m3u8"}) || len(r.Holes) > 0 && slices.Equal(names, []string{"recording.m3u8", "index.m3u8"})
 	switch got := strings.Join(names, " "); {
 	case r.Format == "tracks" && strings.HasPrefix(got, "-ada-microphone.mkv -ada-camera.mkv -___b_o_b_-microphone.mkv -___b_o_b_-camera.mkv"):
 		play(r.Files[1], r.Files[0], adaPitch)
 		play(r.Files[3], r.Files[2], bobPitch)
-	case r.Format == "mp4" && got == "recording.mp4", r.Format == "hls" && got == "index.m3u8":
+	case r.Format == "mp4" && got == "recording.mp4", r.Format == "hls" && isPlaylist:
 		if length := play(r.Files[0], r.Files[0], adaPitch, bobPitch); length > whole+time.Second/2 {
 			m.Errorf("%s lasts %v, and the time outside its holes %v", got, length, whole)
 		}

@@ -71,7 +71,9 @@ func TestAStreamOutlastsItsServerAndItsRecorderAndKeepsItsKeySecret(t *testing.T
 	watch(2)
 	m.awaitState("active", id)
 	m.stop(id)
-	m.awaitEnd(id, "starting active interrupted active interrupted active finishing finished")
+	if r := m.awaitEnd(id, "starting active interrupted active interrupted active finishing finished"); len(r.Holes) < 2 {
+		t.Errorf("the stream was out twice, and has the holes %v", r.Holes)
+	}
 
 	var log adminpb.Log
 	check(t, m.call(http.MethodGet, nil, &log, admin.Path("rooms", roomName, "log")))

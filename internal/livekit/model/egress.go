@@ -77,7 +77,11 @@ func details(r *adminpb.Recording) string {
 	for _, hole := range r.Holes {
 		missing += cmp.Or(hole.To, r.Stopped).AsTime().Sub(hole.From.AsTime())
 	}
-	return cmp.Or(r.Problem, fmt.Sprintf("%v are missing, in the holes that the manifest lists", missing.Round(100*time.Millisecond)))
+	text := fmt.Sprintf("%v are missing", missing.Round(100*time.Millisecond))
+	if r.Format != recording.RTMP {
+		text += ", in the holes that the manifest lists"
+	}
+	return cmp.Or(r.Problem, text)
 }
 
 func addResults(info *livekitpb.EgressInfo, r *adminpb.Recording) {
@@ -88,8 +92,11 @@ func addResults(info *livekitpb.EgressInfo, r *adminpb.Recording) {
 		info.StreamResults = []*livekitpb.EgressInfo_Stream{{StartedAt: info.StartedAt, EndedAt: info.EndedAt, Duration: length, Status: status, Error: info.Error}}
 	case recording.HLS:
 		playlist := &livekitpb.EgressInfo_Segments{PlaylistName: recording.PlaylistFile, StartedAt: info.StartedAt, EndedAt: info.EndedAt, Duration: length}
+		if len(r.Files) > 0 { // The first has every segment.
+			playlist.PlaylistName = r.Files[0].Name
+		}
 		if r.Location != "" {
-			playlist.PlaylistLocation = r.Location + "/" + recording.PlaylistFile
+			playlist.PlaylistLocation = r.Location + "/" + playlist.PlaylistName
 		}
 		info.SegmentResults = []*livekitpb.EgressInfo_Segments{playlist}
 	default:

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -40,7 +41,11 @@ func Finish(ctx context.Context, place Place, stopped *adminpb.Recording, ffmpeg
 	if err != nil {
 		return nil, err
 	}
-	return result, f.RemoveAll(ctx, f.path(partsFolder))
+	// The room knows of a later stop than the files do if the store has lost the first.
+	if after := (span{result.Stopped.AsTime(), stopped.Stopped.AsTime()}); after.length() > recording.ShortestHole {
+		result.Holes = append(result.Holes, after.shown())
+	}
+	return result, removeJoined(ctx, place, result.Stopped.AsTime())
 }
 
 func decodeRecording(encoded []byte) (*adminpb.Recording, error) {
@@ -111,6 +116,10 @@ func (f *finisher) assemble(ctx context.Context) ([]byte, error) {
 	default:
 		result.Files, err = f.makeProgramme(ctx)
 	}
+	// A track that was missing all along is described with no name.
+	if !slices.ContainsFunc(result.Files, func(file *adminpb.RecordedFile) bool { return file.Name != "" }) {
+		result.State, result.Problem = recording.Failed, recording.ProblemEmpty
+	}
 	return admin.JSON(result), err
 }
 
@@ -123,4 +132,15 @@ func (f *finisher) ensure(ctx context.Context, name string, create func() error)
 		}
 	}
 	return uint64(size), err
+}
+
+// IsClosed reports whether somebody has begun to finish a recording. Nothing that is stored from then on gets into its files.
+func IsClosed(ctx context.Context, place Place) (bool, error) {
+	// The plan is removed only once the result is there.
+	for _, name := range []string{place.path(partsFolder, planFile), place.path(recording.ResultFile)} {
+		if _, err := place.Size(ctx, name); !errors.Is(err, fs.ErrNotExist) {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }

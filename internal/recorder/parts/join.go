@@ -125,16 +125,3 @@ func (f *finisher) programme(name string) (shares []file, described *adminpb.Rec
 	}
 	return shares, &adminpb.RecordedFile{Name: name, Span: whole.shown(), Holes: missing.shown()}, length
 }
-
-func (f *finisher) endPlaylist(ctx context.Context) ([]*adminpb.RecordedFile, error) {
-	_, described, _ := f.programme(recording.PlaylistFile)
-	playlist := finishedPlaylist(f.parts)
-	err := f.Update(ctx, f.path(recording.PlaylistFile), func(old []byte) []byte {
-		if bytes.HasSuffix(old, []byte(playlistEnd)) {
-			return nil
-		}
-		return playlist
-	})
-	described.Size = uint64(len(playlist))
-	return []*adminpb.RecordedFile{described}, err
-}

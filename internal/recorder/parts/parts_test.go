@@ -20,6 +20,7 @@ import (
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/recorder/capture"
 	"github.com/lanternwork/lantern/internal/recorder/storage"
+	"github.com/lanternwork/lantern/internal/room/recording"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -167,10 +168,49 @@ func TestAFinisherMayStandStillBeforeAnyWrite(t *testing.T) {
 		}
 		check(t, err)
 		want := map[bool]string{true: "<3><4><5><6><7><9><10> 0-3 5-6 7-9", false: "<3><4><5><9><10> 0-3 5-9"}[stall == 0]
+		// The backlog stays if it has come too late for the plan, unless a finisher was already about to remove all parts.
 		left, _ := os.ReadDir(place.String())
-		if now := describe(t, place, late); then != want || now != want || !proto.Equal(late, announced) || len(left) != 2 {
+		wantLeft := []int{2, 3, 3, 2}[stall]
+		if now := describe(t, place, late); then != want || now != want || !proto.Equal(late, announced) || len(left) != wantLeft {
 			t.Errorf("after %d writes, the recording was %q and is %q, in the files %v", stall, then, now, left)
 		}
+	}
+}
+
+// The store has gone back to a time before the first stop, so the room takes the recording for a running one.
+func TestWhatIsRecordedAfterARecordingWasFinishedIsKeptAndListedAsAHole(t *testing.T) {
+	place := PlaceOf(storage.Folder(t.TempDir()), "room", "id")
+	check(t, speak(t, place, 0, 2).Close())
+	if closed, err := IsClosed(t.Context(), place); closed || err != nil {
+		t.Errorf("before its stop, the recording is closed: %v, %v", closed, err)
+	}
+	_, err := Finish(t.Context(), place, stopped(2), "")
+	check(t, err)
+	if closed, err := IsClosed(t.Context(), place); !closed || err != nil {
+		t.Errorf("once it is finished, the recording is closed: %v, %v", closed, err)
+	}
+	late := speak(t, place, 10, 12)
+	check(t, late.Close())
+	r, err := Finish(t.Context(), place, stopped(12), "")
+	check(t, err)
+	if got := describe(t, place, r); got != "<0><1><2> 2-12" {
+		t.Errorf("the recording has %s", got)
+	}
+	kept, err := place.Read(t.Context(), place.path(partsFolder, late.manifest.Name, late.manifest.Tracks[run{track: 7}].Name))
+	if words(kept) != "<10><11><12>" {
+		t.Errorf("the later part has %q: %v", words(kept), err)
+	}
+}
+
+func TestARecordingWithNoFileHasFailed(t *testing.T) {
+	place := PlaceOf(storage.Folder(t.TempDir()), "room", "id")
+	w := Begin(t.Context(), place, origin, 1)
+	w.Describe(stopped(3))
+	sink := NewTracks(w, origin, origin)
+	check(t, cmp.Or(w.Hear(second(3)), sink.Tick(capture.State{Heard: second(3)}), sink.Close(), w.Close()))
+	r, err := Finish(t.Context(), place, stopped(3), "")
+	if err != nil || r.State != recording.Failed || r.Problem != recording.ProblemEmpty {
+		t.Errorf("got %v, %v", r, err)
 	}
 }
 
@@ -239,10 +279,44 @@ func TestAnEarlierPartLeavesThePlaylistAlone(t *testing.T) {
 	first, second := &manifest{Name: "1", SegmentsMs: []int64{2000}}, &manifest{Name: "2", SegmentsMs: []int64{2000}}
 	live := second.extend(first.extend(first.extend(nil)))
 	second.SegmentsMs = append(second.SegmentsMs, 500)
-	finished := finishedPlaylist([]manifest{*first, *second})
+	finished := wholePlaylist([]manifest{*first, *second})
 	if first.extend(live) != nil || second.extend(finished) != nil || string(second.extend(live))+playlistEnd != string(finished) {
 		t.Errorf("the live playlist is\n%s\nand the finished one\n%s", live, finished)
 	}
+}
+
+func TestAPlaylistOnlyGrowsAtItsEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		place, wish := PlaceOf(storage.Folder(t.TempDir()), "room", "id"), stopped(8)
+		wish.Format = recording.HLS
+		replaced, next := Begin(t.Context(), place, origin, 1), Begin(t.Context(), place, second(6), 2)
+		for _, segment := range []struct {
+			w    *Writer
+			from int
+		}{{replaced, 0}, {next, 6}, {replaced, 2}} {
+			segment.w.Describe(wish)
+			segment.w.AddSegment([]byte("film"), second(segment.from), second(segment.from+2))
+			synctest.Wait()
+		}
+		check(t, cmp.Or(replaced.Close(), next.Close()))
+		read := func(name string) string {
+			content, err := place.Read(t.Context(), place.path(name))
+			check(t, err)
+			return string(content)
+		}
+		live := read(recording.PlaylistFile)
+		r, err := Finish(t.Context(), place, wish, "")
+		check(t, err)
+		if ended := read(recording.PlaylistFile); ended != live+playlistEnd {
+			t.Fatalf("the live playlist was\n%s\nand has become\n%s", live, ended)
+		}
+		if len(r.Files) != 2 || strings.Count(read(r.Files[0].Name), ".ts") != 3 {
+			t.Fatalf("the files are %v", r.Files)
+		}
+		if left := r.Files[1].Holes; len(left) != 1 || !proto.Equal(left[0], span{second(2), second(4)}.shown()) {
+			t.Errorf("the live playlist has the holes %v", left)
+		}
+	})
 }
 
 func FuzzNamesAreSafeAndApart(f *testing.F) {

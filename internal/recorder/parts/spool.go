@@ -22,7 +22,6 @@ import (
 
 	"github.com/lanternwork/lantern/internal/disk"
 	"github.com/lanternwork/lantern/internal/recorder/storage"
-	"github.com/lanternwork/lantern/internal/room/recording"
 )
 
 const spoolEvery, batchSuffix = retryAfter / 4, ".batch"
@@ -180,19 +179,13 @@ func (p *spooledPart) read() ([]batch, error) {
 
 // storeSpooled stores the batches that follow a part's manifest.
 func storeSpooled(ctx context.Context, place Place, part string, queue []batch) error {
-	for _, name := range []string{place.path(partsFolder, planFile), place.path(recording.ResultFile)} {
-		if _, err := place.Size(ctx, name); err == nil {
-			return storeLate(ctx, place, queue)
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	if closed, err := IsClosed(ctx, place); err != nil {
+		return err
+	} else if closed {
+		return storeLate(ctx, place, queue)
 	}
 	var stored manifest
-	encoded, err := place.Read(ctx, place.path(partsFolder, part, manifestFile))
-	if err == nil {
-		err = json.Unmarshal(encoded, &stored)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := readJSON(ctx, place, place.path(partsFolder, part, manifestFile), &stored); err != nil {
 		return err
 	}
 	next := slices.IndexFunc(queue, func(b batch) bool { return b.Number == stored.Commits+1 })

@@ -15,8 +15,8 @@ func TestNoRecordingIsForgottenBeforeItIsOver(t *testing.T) {
 	for i := 0; l.CheckSpace(nil) == nil; i++ {
 		id := fmt.Sprint(i)
 		l = l.With(Start(id, "", &signalpb.StartRecording{Format: RTMP, SealedUrl: []byte("key")}))
-		l = l.With(l.Report(&adminpb.RecorderReport{Holder: uint64(i + 1)}))
-		l = l.With(l.Report(&adminpb.RecorderReport{Holder: uint64(i + 1), Id: id, Capturing: true}))
+		l = l.With(l.Report(&adminpb.RecorderReport{Holder: uint64(i + 1)}, 0))
+		l = l.With(l.Report(&adminpb.RecorderReport{Holder: uint64(i + 1), Id: id, Capturing: true}, 0))
 		l = l.With(Stop(l.Find(id)))
 	}
 	if len(l) != maxListed || l[5].SealedUrl != nil || Overdue(l[5], finishTimeout) != nil {
@@ -44,11 +44,39 @@ func TestAMeetingHasFewRecordingsAtOnce(t *testing.T) {
 
 func TestAStreamThatWasNeverActiveFailsAtItsStop(t *testing.T) {
 	l := List{}.With(Start("id", "", &signalpb.StartRecording{Format: RTMP, SealedUrl: []byte("key")}))
-	l = l.With(l.Report(&adminpb.RecorderReport{Holder: 1}))
-	l = l.With(l.Report(&adminpb.RecorderReport{Holder: 1, Id: "id", Problem: "refused"}))
+	l = l.With(l.Report(&adminpb.RecorderReport{Holder: 1}, 0))
+	l = l.With(l.Report(&adminpb.RecorderReport{Holder: 1, Id: "id", Problem: "refused"}, 0))
 	l = l.With(Stop(l[0]))
-	l = l.With(cmp.Or(l.Report(&adminpb.RecorderReport{Holder: 1, Id: "id", Result: &adminpb.Recording{}}), Overdue(l[0], 0)))
+	l = l.With(cmp.Or(l.Report(&adminpb.RecorderReport{Holder: 1, Id: "id", Result: &adminpb.Recording{}}, 0), Overdue(l[0], 0)))
 	if shown := l[0].Shown; shown.State != Failed || shown.Problem != "refused" {
 		t.Errorf("it is %v", shown)
+	}
+}
+
+func TestAStreamListsEachTimeThatItWasOut(t *testing.T) {
+	const second = time.Second
+	l := List{}.With(Start("id", "", &signalpb.StartRecording{Format: RTMP, SealedUrl: []byte("key")}))
+	report := func(at time.Duration, report *adminpb.RecorderReport) {
+		l = l.With(l.Report(report, at))
+		if entry := Lack(l[0], 0, at); entry != nil {
+			t.Errorf("at %v, the owner's next tick would make it %v", at, entry)
+		}
+	}
+	report(10*second, &adminpb.RecorderReport{Holder: 1})
+	report(15*second, &adminpb.RecorderReport{Holder: 1, Id: "id", Capturing: true})
+	l = l.With(Lose(l[0], 20*second))
+	report(30*second, &adminpb.RecorderReport{Holder: 2})
+	report(32*second, &adminpb.RecorderReport{Holder: 2, Id: "id", Capturing: true})
+	report(40*second, &adminpb.RecorderReport{Holder: 2, Id: "id", Problem: "the server has gone"})
+	stop := Stop(l[0])
+	stop.TimeUs = (50 * second).Microseconds()
+	l = l.With(stop)
+	report(51*second, &adminpb.RecorderReport{Holder: 2, Id: "id", Result: &adminpb.Recording{}})
+	var holes string
+	for _, hole := range l[0].Shown.Holes {
+		holes += fmt.Sprintf(" %d-%d", hole.From.Seconds, hole.To.GetSeconds())
+	}
+	if l[0].Shown.State != Finished || holes != " 0-10 20-32 40-50" {
+		t.Errorf("it is %s, with the holes%s", l[0].Shown.State, holes)
 	}
 }

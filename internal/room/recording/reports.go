@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"google.golang.org/protobuf/types/known/timestamppb"
-
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -20,20 +18,21 @@ const (
 	finishTimeout = 24 * time.Hour
 )
 
-// Report returns the entry that a recorder's report comes to, or nil if it changes nothing.
-func (l List) Report(report *adminpb.RecorderReport) *logpb.Entry {
-	entry := l.outcomeOf(report)
+// Report returns the entry that a recorder's report comes to, or nil if it changes nothing. Now is the room's clock.
+func (l List) Report(report *adminpb.RecorderReport, now time.Duration) *logpb.Entry {
+	entry := l.outcomeOf(report, now)
 	if entry != nil {
 		entry.GetRecording().ReportSequence = report.Sequence
 	}
 	return entry
 }
 
-func (l List) outcomeOf(report *adminpb.RecorderReport) *logpb.Entry {
+func (l List) outcomeOf(report *adminpb.RecorderReport, now time.Duration) *logpb.Entry {
 	switch held, vacant := l.HeldBy(report.Holder), l.first(Vacant); {
 	case report.Id == "" && held == nil && vacant != nil:
 		return change(vacant, func(r *logpb.Recording) {
 			r.Holder, r.Part, r.Shown.Recorder = report.Holder, r.Part+1, report.Recorder
+			listLateStart(r.Shown, now)
 		})
 	case l.Find(report.Id) == nil,
 		l.Find(report.Id) != held: //mutant:recording-holder
@@ -41,7 +40,11 @@ func (l List) outcomeOf(report *adminpb.RecorderReport) *logpb.Entry {
 	case report.Sequence < held.GetReportSequence(): // It was overtaken.
 		return nil
 	}
-	return change(l.Find(report.Id), func(r *logpb.Recording) { follow(r, report) })
+	reported := l.Find(report.Id)
+	return change(reported, func(r *logpb.Recording) {
+		follow(r, report)
+		listLapse(r.Shown, reported.Shown.State, now)
+	})
 }
 
 // follow edits a recording to match its holder's report.
@@ -55,7 +58,11 @@ func follow(r *logpb.Recording, report *adminpb.RecorderReport) {
 	switch result := report.Result; {
 	case shown.State == Finishing && result != nil:
 		shown.State, shown.Problem = Finished, result.Problem
-		shown.Files, shown.Holes, shown.Truncated = result.Files, result.Holes, result.Truncated
+		if shown.Format == RTMP {
+			closeHole(shown, shown.Stopped)
+		} else {
+			shown.Files, shown.Holes, shown.Truncated = result.Files, result.Holes, result.Truncated
+		}
 		if result.Problem != "" {
 			shown.State = Failed
 		}
@@ -79,29 +86,13 @@ func vacate(r *logpb.Recording) {
 	}
 }
 
-// Lose returns the entry that takes a recording from a recorder that has fallen silent.
-func Lose(r *logpb.Recording) *logpb.Entry {
-	return change(r, func(r *logpb.Recording) {
+// Lose returns the entry that takes a recording from a recorder that has been silent since a time on the room's clock.
+func Lose(held *logpb.Recording, since time.Duration) *logpb.Entry {
+	return change(held, func(r *logpb.Recording) {
 		vacate(r)
 		r.Shown.Problem = "the recorder " + r.Shown.Recorder + " stopped answering"
+		listLapse(r.Shown, held.Shown.State, since)
 	})
-}
-
-// Lack returns the entry that lists a time in which a recording's recorder has not asked for every track, or nil if that is listed.
-// Since is when that began on the room's clock, or 0 if it is over.
-func Lack(r *logpb.Recording, since, now time.Duration) *logpb.Entry {
-	const mostHoles = 32
-	at := func(clock time.Duration) *timestamppb.Timestamp { return timestamppb.New(time.Unix(0, int64(clock))) }
-	n := len(r.Shown.Holes)
-	switch open := n > 0 && r.Shown.Holes[n-1].To == nil; {
-	case open && since == 0:
-		return change(r, func(r *logpb.Recording) { r.Shown.Holes[n-1].To = at(now) })
-	case open, since == 0, now-since <= ShortestHole:
-		return nil
-	case n == mostHoles: // The last one grows.
-		return change(r, func(r *logpb.Recording) { r.Shown.Holes[n-1].To = nil })
-	}
-	return change(r, func(r *logpb.Recording) { r.Shown.Holes = append(r.Shown.Holes, &adminpb.Span{From: at(since)}) })
 }
 
 // Overdue returns the entry that a recording needs though nobody has asked for one, or nil. Now is the room's clock.

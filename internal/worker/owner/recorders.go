@@ -43,7 +43,7 @@ func (r *recorders) report(report *adminpb.RecorderReport, answer func(*clusterp
 			r.meeting.propose(r.lose(all[i]))
 		}
 	}
-	if entry := r.state.Recordings().Report(report); entry != nil {
+	if entry := r.state.Recordings().Report(report, r.clock()); entry != nil {
 		r.meeting.propose(entry)
 	}
 	if signs := r.signs[report.Holder]; signs != nil {
@@ -125,5 +125,6 @@ func (r *recorders) cutOff(held *logpb.Recording) bool {
 func (r *recorders) lose(held *logpb.Recording) *logpb.Entry {
 	r.log.Warn("a recorder has fallen silent", "recording", held.Shown.Id, "recorder", held.Shown.Recorder)
 	recordersLost.Inc()
-	return recording.Lose(held)
+	silence := r.awake - r.signs[held.Holder].heard
+	return recording.Lose(held, r.clock()-silence)
 }

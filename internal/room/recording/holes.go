@@ -1,0 +1,70 @@
+package recording
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/lanternwork/lantern/proto/adminpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// This file has the holes that the room's owner lists. Most of a file's are found from its parts, but a stream stores none.
+
+// mostHoles is how many the owner lists. After that the last one grows.
+const mostHoles = 32
+
+// Lack returns the entry that lists a time in which a recording's recorder has not asked for every track, or nil if that is listed.
+// Since is when that began on the room's clock, or 0 if it is over.
+func Lack(r *logpb.Recording, since, now time.Duration) *logpb.Entry {
+	streamIsOut := r.Shown.Format == RTMP && r.Shown.State == Interrupted
+	switch open := hasOpenHole(r.Shown); {
+	case open && since == 0 && !streamIsOut:
+		return change(r, func(r *logpb.Recording) { closeHole(r.Shown, timestampOf(now)) })
+	case open, since == 0, now-since <= ShortestHole:
+		return nil
+	}
+	return change(r, func(r *logpb.Recording) { openHole(r.Shown, timestampOf(since)) })
+}
+
+// listLapse has a stream's holes follow a change of its state, which took place at a time on the room's clock.
+func listLapse(shown *adminpb.Recording, before string, at time.Duration) {
+	switch {
+	case shown.Format != RTMP:
+	case before == Active && shown.State == Interrupted:
+		openHole(shown, timestampOf(at))
+	case before == Interrupted && shown.State == Active:
+		closeHole(shown, timestampOf(at))
+	}
+}
+
+// listLateStart lists the time for which a stream has waited for the recorder that takes it now.
+func listLateStart(shown *adminpb.Recording, now time.Duration) {
+	taken := timestampOf(now)
+	if shown.Format == RTMP && shown.State == Starting && taken.AsTime().Sub(shown.Started.AsTime()) > ShortestHole {
+		shown.Holes = []*adminpb.Span{{From: shown.Started, To: taken}}
+	}
+}
+
+func hasOpenHole(shown *adminpb.Recording) bool {
+	return len(shown.Holes) > 0 && shown.Holes[len(shown.Holes)-1].To == nil
+}
+
+func openHole(shown *adminpb.Recording, from *timestamppb.Timestamp) {
+	n := len(shown.Holes)
+	if hasOpenHole(shown) || n == mostHoles || n > 0 && !from.AsTime().After(shown.Holes[n-1].To.AsTime()) {
+		shown.Holes[n-1].To = nil
+	} else {
+		shown.Holes = append(shown.Holes, &adminpb.Span{From: from})
+	}
+}
+
+func closeHole(shown *adminpb.Recording, to *timestamppb.Timestamp) {
+	if hasOpenHole(shown) {
+		shown.Holes[len(shown.Holes)-1].To = to
+	}
+}
+
+func timestampOf(clock time.Duration) *timestamppb.Timestamp {
+	return timestamppb.New(time.Unix(0, int64(clock)))
+}
