@@ -2278,6 +2278,9 @@ components:
           type: string
         id:
           type: string
+        in_meeting:
+          description: 'In the event of a recording that has finished or failed: it is of the meeting that is running, whose people are therefore told.'
+          type: boolean
         layout:
           description: speaker, grid or single. It is empty for the formats that draw no picture.
           type: string

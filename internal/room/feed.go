@@ -61,8 +61,8 @@ func AudienceOf(event *signalpb.Event) Audience {
 		a.Everybody = false
 	case *signalpb.Event_Joined:
 		a.Everybody = !Hidden(kind.Joined)
-	case *signalpb.Event_Recording: // One that is over has left the roster before, and the next meeting may have begun since.
-		a.Everybody = !recording.Over(kind.Recording.State)
+	case *signalpb.Event_Recording: // The next meeting may have begun before it is over.
+		a.Everybody = !recording.Over(kind.Recording.State) || kind.Recording.InMeeting
 	case *signalpb.Event_Granted:
 		if kind.Granted.UnlistedIdentity != "" {
 			a.Everybody, a.Other = false, kind.Granted.Participant

@@ -3,10 +3,12 @@ package room
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/room/recording"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -121,6 +123,16 @@ func (s *State) owedToEndedTracks() (entries []*logpb.Entry) {
 		}
 	}
 	return entries
+}
+
+// AddressRecordingEnd has an entry that finishes or fails a recording go to everybody, if that was stopped in the meeting that is running.
+func (s *State) AddressRecordingEnd(entry *logpb.Entry) {
+	shown := entry.GetRecording().GetShown()
+	if !recording.Over(shown.GetState()) || s.Version() < version.RecordingEnds {
+		return
+	}
+	stopped := time.Duration(shown.Stopped.AsTime().UnixNano())
+	entry.Event.GetRecording().InMeeting = !s.Ended() && stopped > s.Started()
 }
 
 // StopRecordings returns the entries that stop all that are running.

@@ -3,6 +3,7 @@
 package seeded
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -122,6 +123,29 @@ func TestATrackThatTheRecorderHasNotAskedForIsAHole(t *testing.T) {
 		}
 		expect(t, "the holes", listed.Round(time.Second), 2*time.Second)
 	})
+}
+
+func TestOnlyItsOwnMeetingIsToldHowARecordingEnds(t *testing.T) {
+	for next, want := range map[bool]string{false: recording.Failed, true: ""} {
+		t.Run(fmt.Sprint("next meeting ", next), func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				ada, id := d.join(d.admission("ada")), d.record()
+				d.admin(`stop_recording {id: "` + id + `"}`)
+				if next {
+					d.admin(`end {}`)
+					ada = d.join(d.admission("ada"))
+				}
+				ended := d.report(&adminpb.RecorderReport{Holder: 1, Id: id, Result: &adminpb.Recording{Problem: recording.ProblemEmpty}})
+				expect(t, "its state", ended.GetRecording().GetState(), recording.Failed)
+				d.w.Run(time.Second)
+				told := ""
+				for _, event := range ada.events {
+					told = cmp.Or(event.GetRecording().GetState(), told)
+				}
+				expect(t, "the last state that she was told", told, want)
+			})
+		})
+	}
 }
 
 func TestARecordingOutlastsItsMeetingUntilItIsOver(t *testing.T) {

@@ -58,6 +58,10 @@ const (
 	RenewedKeys = 7
 	// ScalableTracks lets one stream of VP9 carry all of a track's layers.
 	ScalableTracks = 7
+	// ConfirmedSequence lets a page name its transport-wide sequence when it confirms SSRCs in a ufrag.
+	ConfirmedSequence = 7
+	// RecordingEnds tells a meeting's people that one of its recordings has finished or failed.
+	RecordingEnds = 7
 	// RestoreDates dates saved settings, deletions and readmissions, which a restore compares with its backup.
 	RestoreDates = 7
 	// RecorderClaim has a recorder's tokens say that they are one's, and of which version.

@@ -1199,7 +1199,9 @@ type Recording struct {
 	// What is wrong with it now, or why it has failed, in words that name no server or folder.
 	Problem string `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
 	// speaker, grid or single. It is empty for the formats that draw no picture.
-	Layout        string `protobuf:"bytes,5,opt,name=layout,proto3" json:"layout,omitempty"`
+	Layout string `protobuf:"bytes,5,opt,name=layout,proto3" json:"layout,omitempty"`
+	// In the event of a recording that has finished or failed: it is of the meeting that is running, whose people are therefore told.
+	InMeeting     bool `protobuf:"varint,880,opt,name=in_meeting,json=inMeeting,proto3" json:"in_meeting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1267,6 +1269,13 @@ func (x *Recording) GetLayout() string {
 		return x.Layout
 	}
 	return ""
+}
+
+func (x *Recording) GetInMeeting() bool {
+	if x != nil {
+		return x.InMeeting
+	}
+	return false
 }
 
 // StartRecording needs the moderate grant, and room version 5.
@@ -4373,13 +4382,15 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"STATE_LEFT\x10\x04\"7\n" +
 	"\x05Admit\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x12\n" +
-	"\x04deny\x18\x02 \x01(\bR\x04deny\"{\n" +
+	"\x04deny\x18\x02 \x01(\bR\x04deny\"\x9b\x01\n" +
 	"\tRecording\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
 	"\x06format\x18\x03 \x01(\tR\x06format\x12\x18\n" +
 	"\aproblem\x18\x04 \x01(\tR\aproblem\x12\x16\n" +
-	"\x06layout\x18\x05 \x01(\tR\x06layout\"\xb7\x01\n" +
+	"\x06layout\x18\x05 \x01(\tR\x06layout\x12\x1e\n" +
+	"\n" +
+	"in_meeting\x18\xf0\x06 \x01(\bR\tinMeeting\"\xb7\x01\n" +
 	"\x0eStartRecording\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x1d\n" +

@@ -1314,7 +1314,9 @@ type Route struct {
 	// Changes whenever a standby is named, even at the same addresses. 0 if there is none.
 	Standby uint64 `protobuf:"fixed64,14,opt,name=standby,proto3" json:"standby,omitempty"`
 	// This owner and all later ones take video in RED, and parity.
-	TakesParity   bool `protobuf:"varint,60,opt,name=takes_parity,json=takesParity,proto3" json:"takes_parity,omitempty"`
+	TakesParity bool `protobuf:"varint,60,opt,name=takes_parity,json=takesParity,proto3" json:"takes_parity,omitempty"`
+	// This owner and all later ones read a sequence number in the confirmation of a ufrag.
+	TakesSequence bool `protobuf:"varint,880,opt,name=takes_sequence,json=takesSequence,proto3" json:"takes_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1478,6 +1480,13 @@ func (x *Route) GetStandby() uint64 {
 func (x *Route) GetTakesParity() bool {
 	if x != nil {
 		return x.TakesParity
+	}
+	return false
+}
+
+func (x *Route) GetTakesSequence() bool {
+	if x != nil {
+		return x.TakesSequence
 	}
 	return false
 }
@@ -3020,7 +3029,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"encryption\x12\x14\n" +
 	"\x05store\x18\x0f \x01(\x06R\x05store\x12=\n" +
 	"\vhidden_self\x18\xe6\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\n" +
-	"hiddenSelf\"\x9a\x05\n" +
+	"hiddenSelf\"\xc2\x05\n" +
 	"\x05Route\x12\x1c\n" +
 	"\ttransport\x18\x01 \x01(\x04R\ttransport\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1b\n" +
@@ -3046,7 +3055,8 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\tnominates\x18\f \x01(\bR\tnominates\x12+\n" +
 	"\x11standby_addresses\x18\r \x03(\tR\x10standbyAddresses\x12\x18\n" +
 	"\astandby\x18\x0e \x01(\x06R\astandby\x12!\n" +
-	"\ftakes_parity\x18< \x01(\bR\vtakesParity\"[\n" +
+	"\ftakes_parity\x18< \x01(\bR\vtakesParity\x12&\n" +
+	"\x0etakes_sequence\x18\xf0\x06 \x01(\bR\rtakesSequence\"[\n" +
 	"\tIceServer\x12\x12\n" +
 	"\x04urls\x18\x01 \x03(\tR\x04urls\x12\x1a\n" +
 	"\busername\x18\x02 \x01(\tR\busername\x12\x1e\n" +

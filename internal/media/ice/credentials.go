@@ -81,11 +81,11 @@ type Credentials struct{ Ufrag, Password string }
 
 const (
 	generationSize = 3
-	// confirmationSize is that of a Confirmation in a ufrag.
-	confirmationSize = 10
+	// In a ufrag a Confirmation has digestSize digits, and sequenceSize more unless its Sequence is 0.
+	digestSize, sequenceSize = 4, 6
 	// An ending follows a masked password. Its first digit is zero, which shows that it was unmasked rightly, and its second holds these flags.
-	endingSize           = 2
-	asksDetour, confirms = 1, 2
+	endingSize                          = 2
+	asksDetour, confirms, namesSequence = 1, 2, 4
 )
 
 // Suffix is what a controlled client says in the worker's ufrag, beside its password.
@@ -101,7 +101,7 @@ type Suffix struct {
 // Confirmation says which SSRCs a client is ready for.
 type Confirmation struct {
 	Digest [3]byte
-	// Sequence is the highest transport-wide sequence number in any of the transport's routes.
+	// Sequence is the highest transport-wide sequence number in any of the transport's routes, or 0 if the client does not say.
 	Sequence uint32
 }
 
@@ -113,7 +113,7 @@ func Digest(ssrcs []uint32) [3]byte {
 }
 
 // ControlledUfrag returns what a client calls the worker in its checks, to be controlled by it. That tells
-// any worker the client's password, of at most 52 characters.
+// any worker the client's password, of at most 58 characters, or 52 beside a sequence number.
 func ControlledUfrag(worker, client Credentials, s Suffix) string {
 	flags := 0
 	if s.Detour {
@@ -122,7 +122,11 @@ func ControlledUfrag(worker, client Credentials, s Suffix) string {
 	secret := []byte(client.Password)
 	if c := s.Confirmation; c != nil {
 		flags |= confirms
-		secret = base64.RawStdEncoding.AppendEncode(secret, binary.BigEndian.AppendUint32(c.Digest[:], c.Sequence))
+		secret = base64.RawStdEncoding.AppendEncode(secret, c.Digest[:])
+		if c.Sequence != 0 {
+			flags |= namesSequence
+			secret = base64.RawStdEncoding.AppendEncode(secret, binary.BigEndian.AppendUint32(nil, c.Sequence))
+		}
 	}
 	count := []byte{digits[s.Generation>>12&63], digits[s.Generation>>6&63], digits[s.Generation&63]}
 	secret = append(secret, digits[0], digits[flags])
@@ -132,7 +136,7 @@ func ControlledUfrag(worker, client Credentials, s Suffix) string {
 
 // parseSuffix reads what ControlledUfrag has appended.
 func parseSuffix(text []byte, workerPassword string, clientUfrag []byte) (s Suffix, password string, ok bool) {
-	if len(text) <= generationSize+confirmationSize+endingSize || len(text) > generationSize+sha512.Size {
+	if len(text) <= generationSize+digestSize+sequenceSize+endingSize || len(text) > generationSize+sha512.Size {
 		return Suffix{}, "", false
 	}
 	count, secret := text[:generationSize], slices.Clone(text[generationSize:])
@@ -143,12 +147,25 @@ func parseSuffix(text []byte, workerPassword string, clientUfrag []byte) (s Suff
 	password, ending := string(secret[:len(secret)-endingSize]), secret[len(secret)-endingSize:]
 	flags := strings.IndexByte(digits, ending[1])
 	s.Detour = flags&asksDetour != 0
-	if flags&confirms != 0 {
-		end := len(password) - confirmationSize
-		b, _ := base64.RawStdEncoding.DecodeString(password[end:]) // mask yields only its digits.
-		password, s.Confirmation = password[:end], &Confirmation{Digest: [3]byte(b), Sequence: binary.BigEndian.Uint32(b[3:])}
+	var sequence uint32
+	if flags&namesSequence != 0 {
+		var b []byte
+		password, b = cutDigits(password, sequenceSize)
+		sequence = binary.BigEndian.Uint32(b)
 	}
-	return s, password, ending[0] == digits[0] && flags <= asksDetour|confirms
+	if flags&confirms != 0 {
+		var digest []byte
+		password, digest = cutDigits(password, digestSize)
+		s.Confirmation = &Confirmation{Digest: [3]byte(digest), Sequence: sequence}
+	}
+	return s, password, ending[0] == digits[0] && flags <= asksDetour|confirms|namesSequence
+}
+
+// cutDigits takes the last digits off a text that mask has yielded, and decodes them.
+func cutDigits(text string, count int) (rest string, decoded []byte) {
+	end := len(text) - count
+	decoded, _ = base64.RawStdEncoding.DecodeString(text[end:]) // mask yields only its digits.
+	return text[:end], decoded
 }
 
 // mask adds a key stream to the digits of text, or with a sign of -1 takes it off.

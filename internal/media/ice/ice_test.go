@@ -178,13 +178,16 @@ func TestTheSuffixIsAsTheProtocolSays(t *testing.T) {
 	if got := ControlledUfrag(Credentials{"worker", "secret"}, client, Suffix{Generation: 4097}); got != "workerBABl6e4SD42XOWPhVm+/0mi1Bd1u7" {
 		t.Error(got)
 	}
-	confirming := Suffix{Generation: 4097, Confirmation: &Confirmation{Digest: Digest([]uint32{1, 2}), Sequence: 70_000}}
-	got := ControlledUfrag(Credentials{"worker", "secret"}, client, confirming)
-	if got != "workerBABl6e4SD42XOWPhVm+/0mi1Bd1xwFsahE1budQ" {
-		t.Error(got)
-	}
-	if s, password, ok := parseSuffix([]byte(got[len("worker"):]), "secret", []byte(client.Ufrag)); !ok || password != client.Password || *s.Confirmation != *confirming.Confirmation {
-		t.Errorf("read %v and the password %q", s.Confirmation, password)
+	// Commit 614bbe3f writes and reads only the first of these.
+	for sequence, want := range map[uint32]string{0: "workerBABl6e4SD42XOWPhVm+/0mi1Bd1xwFsaj", 70_000: "workerBABl6e4SD42XOWPhVm+/0mi1Bd1xwFsahE1budU"} {
+		confirming := Suffix{Generation: 4097, Confirmation: &Confirmation{Digest: Digest([]uint32{1, 2}), Sequence: sequence}}
+		if got := ControlledUfrag(Credentials{"worker", "secret"}, client, confirming); got != want {
+			t.Error(got)
+		}
+		s, password, ok := parseSuffix([]byte(want[len("worker"):]), "secret", []byte(client.Ufrag))
+		if !ok || password != client.Password || *s.Confirmation != *confirming.Confirmation {
+			t.Errorf("read %v and the password %q", s.Confirmation, password)
+		}
 	}
 }
 

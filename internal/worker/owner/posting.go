@@ -64,7 +64,13 @@ func (t *transports) lacksSignalling(p *person) bool {
 }
 
 func (t *transports) takesPosts(p *person) bool {
-	return t.state.Member(p.id).GetCredentials().GetTransport().GetRoutesInMedia()
+	return readsRoutes(t.state.Member(p.id).GetCredentials().GetTransport())
+}
+
+// readsRoutes is false for a page of the last release that cannot see its frames. It asks for routes, and would play them as sound.
+func readsRoutes(description *signalpb.Transport) bool {
+	seesNoFrames := description.GetRelayed() && !description.GetResumesMedia()
+	return description.GetRoutesInMedia() && !seesNoFrames
 }
 
 // tellNews sends somebody a route that cannot wait for the next tick.

@@ -40,11 +40,11 @@ type recorderSigns struct {
 func (r *recorders) report(report *adminpb.RecorderReport, answer func(*clusterpb.FromWorker)) {
 	if all := r.state.Recordings(); report.Id == "" && all.HeldBy(report.Holder) == nil && !slices.ContainsFunc(all, recording.Vacant) {
 		if i := slices.IndexFunc(all, r.cutOff); i >= 0 {
-			r.meeting.propose(r.lose(all[i]))
+			r.propose(r.lose(all[i]))
 		}
 	}
 	if entry := r.state.Recordings().Report(report, r.clock()); entry != nil {
-		r.meeting.propose(entry)
+		r.propose(entry)
 	}
 	if signs := r.signs[report.Holder]; signs != nil {
 		signs.reported, signs.heard, signs.cutOff = r.awake, r.awake, false
@@ -59,6 +59,11 @@ func (r *recorders) report(report *adminpb.RecorderReport, answer func(*clusterp
 		assignment.Now = timestamppb.New(time.Unix(0, int64(r.clock())))
 		answer(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Assignment{Assignment: sealed}})
 	})
+}
+
+func (r *recorders) propose(entry *logpb.Entry) {
+	r.state.AddressRecordingEnd(entry)
+	r.meeting.propose(entry)
 }
 
 // note takes an entry that has committed.
@@ -85,7 +90,7 @@ func (r *recorders) tick(now time.Duration) {
 			r.signs[each.Holder] = cmp.Or(before[each.Holder], &recorderSigns{signsOfLife: signsOfLife{heard: r.awake}, reported: r.awake})
 		}
 		if entry := cmp.Or(r.judge(each, now), recording.Overdue(each, now)); entry != nil {
-			r.meeting.propose(entry)
+			r.propose(entry)
 		}
 	}
 	if all := r.state.Recordings(); slices.ContainsFunc(all, recording.Vacant) || slices.ContainsFunc(all, r.cutOff) {

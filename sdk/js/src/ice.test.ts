@@ -21,10 +21,14 @@ function priority({ candidates }: RemoteIce, port: number): number {
 // internal/media/ice has the same values.
 test("the ufrag's suffix is as the protocol says", async () => {
   expect(await controlledUfrag(route(1), offer, 4097)).toBe("workerBABl6e4SD42XOWPhVm+/0mi1Bd1u7");
-  const confirms = { ssrcs: [1, 2], transportSequence: 70_000 };
+  const confirms = { ssrcs: [1, 2], transportSequence: 70_000, takesSequence: true };
   expect(await controlledUfrag(route(1), offer, 4097, { confirms })).toBe(
-    "workerBABl6e4SD42XOWPhVm+/0mi1Bd1xwFsahE1budQ",
+    "workerBABl6e4SD42XOWPhVm+/0mi1Bd1xwFsahE1budU",
   );
+  // A worker of commit 614bbe3f reads only this form.
+  expect(
+    await controlledUfrag(route(1), offer, 4097, { confirms: { ...confirms, takesSequence: false } }),
+  ).toBe("workerBABl6e4SD42XOWPhVm+/0mi1Bd1xwFsaj");
 });
 
 test("each worker outranks all before it, and a former standby none", async () => {

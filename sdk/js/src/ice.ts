@@ -21,15 +21,24 @@ export interface Wishes {
   /** The standby is to pass the checks on to the owner. */
   readonly detour?: boolean;
   /** The route whose SSRCs the browser is ready for, if it has no signalling to say that by. */
-  readonly confirms?: Pick<Route, "ssrcs" | "transportSequence">;
+  readonly confirms?: Confirmed;
 }
 
-async function confirmation({ ssrcs, transportSequence }: NonNullable<Wishes["confirms"]>): Promise<string> {
-  const all = new DataView(new ArrayBuffer(4 * ssrcs.length));
-  for (const [index, ssrc] of ssrcs.entries()) all.setUint32(4 * index, ssrc);
+type Confirmed = Pick<Route, "ssrcs" | "transportSequence" | "takesSequence">;
+
+const flag = { detour: 1, confirms: 2, namesSequence: 4 };
+
+function namesSequence({ takesSequence, transportSequence }: Confirmed): boolean {
+  return takesSequence && transportSequence !== 0;
+}
+
+async function confirmation(route: Confirmed): Promise<string> {
+  const all = new DataView(new ArrayBuffer(4 * route.ssrcs.length));
+  for (const [index, ssrc] of route.ssrcs.entries()) all.setUint32(4 * index, ssrc);
   const bytes = new Uint8Array(await crypto.subtle.digest("SHA-256", all), 0, 7);
-  new DataView(bytes.buffer).setUint32(3, transportSequence);
-  return btoa(String.fromCharCode(...bytes)).replace(/=+$/, "");
+  new DataView(bytes.buffer).setUint32(3, route.transportSequence);
+  const said = namesSequence(route) ? bytes : bytes.subarray(0, 3);
+  return btoa(String.fromCharCode(...said)).replace(/=+$/, "");
 }
 
 /** What a browser calls the worker, to be controlled by it. That tells any worker the browser's password. */
@@ -43,8 +52,10 @@ export async function controlledUfrag(
   const count = [12, 6, 0].map((shift) => digits[(generation >> shift) & 63]).join("");
   const key = new TextEncoder().encode(route.icePassword + count + own("ufrag"));
   const mask = new Uint8Array(await crypto.subtle.digest("SHA-512", key));
-  const flags = digits[(detour ? 1 : 0) + (confirms ? 2 : 0)];
-  const secret = `${own("pwd")}${confirms ? await confirmation(confirms) : ""}A${flags}`;
+  let flags = detour ? flag.detour : 0;
+  if (confirms) flags |= flag.confirms;
+  if (confirms && namesSequence(confirms)) flags |= flag.namesSequence;
+  const secret = `${own("pwd")}${confirms ? await confirmation(confirms) : ""}A${digits[flags]}`;
   const masked = [...secret].map((digit, at) => digits[(digits.indexOf(digit) + (mask[at] ?? 0)) & 63]);
   return route.iceUfrag + count + masked.join("");
 }
