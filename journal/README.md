@@ -117,7 +117,7 @@ These are the decisions that the rest builds on, in the order in which to read t
 - [The admin API under real use](admin-api.md)
 - [A key for each customer](app-keys.md)
 - [Counting bytes through crashes](usage.md)
-- [Backups](backups.md)
+- [Backups](backups.md), and [a restore by dates](restore-by-dates.md)
 - [Drains with a deadline, and piles of rooms](deadlines.md)
 - [Roles, the waiting room and hidden participants](roles.md)
 - [Quality, one person's story, and recording](support.md)

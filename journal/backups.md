@@ -16,6 +16,8 @@ A file is a gzip stream of parts, of which only the last names no next page. gzi
 
 ## Never replacing newer state
 
+[A restore by dates](restore-by-dates.md) has since replaced the rules in this section and the next.
+
 The hard case is absence: a room that the store lacks was either lost or deleted.
 
 | Option | Verdict |

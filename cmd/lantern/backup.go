@@ -2,13 +2,13 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
 	"path"
-	"slices"
 	"strings"
 	"time"
 
@@ -73,7 +73,7 @@ func (f *bucketFlags) locate(file string) (folder storage.Storage, name string, 
 
 type restoreCommand struct {
 	From    string `arg:"" help:"The file that 'lantern backup' made, or s3://BUCKET/NAME."`
-	Missing bool   `help:"Bring back what is missing even from shards that have not lately lost their disks. Rooms that were deleted since the backup then return."`
+	Missing bool   `help:"Bring back what is missing even from shards that have not lately lost their disks. Rooms that were deleted since the backup then return, unless that was after a loss."`
 
 	adminFlags  `embed:""`
 	bucketFlags `embed:""`
@@ -97,7 +97,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%w\nThe restore stopped after %d saved rooms. It is safe to run it again", err, restored.GetSaved())
 	}
 	restored.From = contents
-	return c.show(restored, func(row func(...any)) {
+	err = c.show(restored, func(row func(...any)) {
 		showContents(row, contents)
 		row("Brought back", fmt.Sprintf("%d saved rooms, and removals in %d rooms", restored.GetSaved(), restored.GetWithRemovals()))
 		if kept := restored.GetKept(); len(kept) > 0 {
@@ -110,11 +110,24 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 			row("Note", "No shard has lost all its disks since this backup, in the last 7 days. After such a loss, use a backup from before it")
 		}
 	})
+	return cmp.Or(describeFailures(restored.GetFailed()), err)
+}
+
+// describeFailures returns nil if there are none.
+func describeFailures(failed []*adminpb.RestoreFailure) error {
+	if len(failed) == 0 {
+		return nil
+	}
+	const named = 5
+	lines := []error{fmt.Errorf("%d rooms were not restored in full, and --json lists them all. It is safe to run the restore again", len(failed))}
+	for _, failure := range failed[:min(len(failed), named)] {
+		lines = append(lines, fmt.Errorf("  %q: %s", failure.GetRoom(), failure.GetReason()))
+	}
+	return errors.Join(lines...)
 }
 
 // someOf counts rooms, and names the first few. --json lists them all.
 func someOf(rooms []string) string {
 	const named = 5
-	slices.Sort(rooms)
 	return fmt.Sprintf("%d saved rooms, such as %q", len(rooms), rooms[:min(len(rooms), named)])
 }

@@ -3,7 +3,9 @@ package main
 import (
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -115,4 +117,70 @@ func TestRunbookRestoreFromABackup(t *testing.T) {
 	d.wantJoin("her new token", pass("class", "eve"), 0)
 	d.eventually("the removed person who had got in is out", func() bool { return intruder.Err() != nil })
 	d.prints(restore, "0 saved rooms, and removals in 0 rooms")
+}
+
+// withFreshFleet loses every disk and every meeting.
+func (d *drill) withFreshFleet() {
+	d.Helper()
+	d.loseEveryDisk(d.cluster.Processes(cluster.Worker)...)
+	d.eventually("a worker takes rooms", func() bool {
+		return d.enter(d.sign(token.Claims{Room: "trial", Identity: "ada", Grants: token.Grants{Subscribe: true}})) == 0
+	})
+}
+
+func TestARestoreTakesAnyIdentityAndTheLaterOfTwoBackups(t *testing.T) {
+	t.Parallel()
+	d, folder := newDrillWithNodes(t, 1), t.TempDir()
+	const odd = "https://id.example.com/ada/"
+	d.does("POST", "", `{"name": "board", "metadata": "open"}`)
+	d.does("POST", "/board/end", "")
+	d.does("DELETE", "/board/participants/-?identity="+url.QueryEscape(odd), "")
+	d.prints("backup "+folder+"/older", "1 saved rooms and 1 removals")
+	d.does("PATCH", "/board/policy", `{"locked": true}`)
+	d.prints("backup " + folder + "/last")
+	d.withFreshFleet()
+
+	d.prints("restore "+folder+"/older", "1 saved rooms, and removals in 1 rooms")
+	d.prints("restore "+folder+"/last", "1 saved rooms, and removals in 0 rooms")
+	d.prints("restore "+folder+"/older", `["board"], which have been changed`)
+	d.prints("rooms show board --json", odd)
+	d.wantJoin("a stranger", d.sign(token.Claims{Room: "board", Identity: "stranger"}), forbidden)
+}
+
+func TestMissingBringsBackARoomThatWasDeletedInAShardsFirstWeek(t *testing.T) {
+	t.Parallel()
+	d, file := newDrillWithNodes(t, 1), t.TempDir()+"/backup"
+	d.does("POST", "", `{"name": "board", "policy": {"locked": true}}`)
+	d.prints("backup " + file)
+	d.does("DELETE", "/board", "")
+	d.prints("restore "+file, `["board"], which may have been deleted`)
+	d.prints("restore --missing "+file, "Brought back  1 saved rooms")
+	d.wantJoin("a stranger", d.sign(token.Claims{Room: "board", Identity: "stranger"}), forbidden)
+}
+
+func TestBackupsWorkThroughAnUpgradeAndTheLastReleasesAreRestored(t *testing.T) {
+	d, folder := newUpgradeDrill(t, 1), t.TempDir()
+	run := func(binary string, args ...string) string {
+		t.Helper()
+		gateway, admin := d.cluster.Processes(cluster.Gateway)[0].URL(), d.cluster.Credentials(credentials.Admin)
+		output, err := exec.CommandContext(t.Context(), binary, append(args, "--gateway", gateway, "--credentials", admin)...).CombinedOutput()
+		if err != nil {
+			t.Fatalf("%s %q: %v: %s", binary, args, err, output)
+		}
+		return string(output)
+	}
+	d.does("POST", "", `{"name": "board", "policy": {"locked": true}}`)
+	d.does("DELETE", "/board/participants/eve", "")
+	run(d.released, "backup", folder+"/released")
+	run(d.this, "backup", folder+"/by the new command")
+	run(d.this, "restore", folder+"/released")
+	d.install(d.this, d.servers...)
+	run(d.released, "backup", folder+"/by the old command")
+	run(d.this, "upgrade", "finish")
+	for file, binary := range map[string]string{"released": d.this, "by the new command": d.released} {
+		d.withFreshFleet()
+		if output := run(binary, "restore", folder+"/"+file); !strings.Contains(output, "1 saved rooms, and removals in 1 rooms") {
+			t.Errorf("the restore of %q prints %s", file, output)
+		}
+	}
 }

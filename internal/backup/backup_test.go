@@ -2,17 +2,26 @@ package backup
 
 import (
 	"bytes"
+	"compress/gzip"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"net/http"
+	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/lanternwork/lantern/internal/gateway/admin"
 	"github.com/lanternwork/lantern/proto/adminpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // threeParts is a backup whose second part met an outage first.
@@ -24,6 +33,7 @@ func threeParts(t *testing.T) []byte {
 			return &admin.Error{Status: http.StatusServiceUnavailable}
 		}
 		part := out.(*adminpb.BackupPart)
+		part.Source = &adminpb.BackupSource{Taken: timestamppb.New(time.Unix(1, 0))}
 		for i := range 10 {
 			part.Rooms = append(part.Rooms, &adminpb.BackupRoom{Name: fmt.Sprint(calls, "-", i), Saved: &adminpb.SavedRoom{Metadata: strings.Repeat("\x01", 16<<10)}})
 		}
@@ -61,16 +71,81 @@ func TestEveryCutAndEveryChangedByteIsRefused(t *testing.T) {
 	}
 }
 
-func TestNoCallOfARestoreIsOverTheLimitOfABody(t *testing.T) {
-	var rooms atomic.Int32
-	_, err := Restore(t.Context(), func(_ context.Context, _, _ string, in, _ proto.Message) error {
-		rooms.Add(int32(len(in.(*adminpb.Restore).Rooms)))
-		if size := proto.Size(in); size > 128<<10 {
-			return fmt.Errorf("a call has %d bytes", size)
-		}
+// fileOf returns a backup with one part.
+func fileOf(t *testing.T, rooms ...*adminpb.BackupRoom) []byte {
+	file := new(bytes.Buffer)
+	_, err := Write(t.Context(), func(_ context.Context, _, _ string, _, out proto.Message) error {
+		part := out.(*adminpb.BackupPart)
+		part.Source, part.Rooms = &adminpb.BackupSource{Taken: timestamppb.Now()}, rooms
 		return nil
-	}, bytes.NewReader(threeParts(t)), false)
-	if err != nil || rooms.Load() != 30 {
-		t.Errorf("%d rooms were offered: %v", rooms.Load(), err)
+	}, file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return file.Bytes()
+}
+
+func TestNoCallOfARestoreIsOverTheLimitOfABody(t *testing.T) {
+	policy := &signalpb.Policy{Locked: new(false), WaitingRoom: new(false), MaxParticipants: new(uint32(0)), EmptyTimeout: new(uint32(1)), ArrivalTimeout: new(uint32(1))}
+	short := slices.Repeat([]*adminpb.BackupRoom{{Name: "a", Saved: &adminpb.SavedRoom{Policy: policy, ExpectedSize: 1}}}, 3000)
+	for want, file := range map[int32][]byte{30: threeParts(t), 3000: fileOf(t, short...)} {
+		var rooms atomic.Int32
+		_, err := Restore(t.Context(), func(_ context.Context, _, _ string, in, _ proto.Message) error {
+			rooms.Add(int32(len(in.(*adminpb.Restore).Rooms)))
+			if body, _ := protojson.Marshal(in); len(body) > 128<<10 {
+				return fmt.Errorf("a call has %d bytes", len(body))
+			}
+			return nil
+		}, bytes.NewReader(file), false)
+		if err != nil || rooms.Load() != want {
+			t.Errorf("%d of %d rooms were offered: %v", rooms.Load(), want, err)
+		}
+	}
+}
+
+func TestARestoreGoesOnPastRoomsThatFailAndNamesThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var rooms []*adminpb.BackupRoom
+		for _, name := range []string{"full", "stuck", "late", "sound"} {
+			rooms = append(rooms, &adminpb.BackupRoom{Name: name, Saved: new(adminpb.SavedRoom)})
+		}
+		began, tries := time.Now(), map[string]int{}
+		restored, err := Restore(t.Context(), func(_ context.Context, _, _ string, in, out proto.Message) error {
+			answer := out.(*adminpb.Restored)
+			for _, room := range in.(*adminpb.Restore).Rooms {
+				tries[room.Name]++
+				if room.Name == "sound" || room.Name == "late" && time.Since(began) > retryFor/2 {
+					answer.Saved++
+				} else {
+					answer.Failed = append(answer.Failed, &adminpb.RestoreFailure{Room: room.Name, Temporary: room.Name != "full"})
+				}
+			}
+			return nil
+		}, bytes.NewReader(fileOf(t, rooms...)), false)
+		failed := restored.Failed
+		if err != nil || restored.Saved != 2 || len(failed) != 2 || failed[0].Room != "full" || failed[1].Room != "stuck" || tries["full"]+tries["sound"] != 2 {
+			t.Errorf("after the tries %v it has {%v}: %v", tries, restored, err)
+		}
+	})
+}
+
+func TestASmallFileThatClaimsAHugePartTakesLittleMemory(t *testing.T) {
+	const emptyRoom = "\x12\x00"
+	for name, part := range map[string][]byte{
+		"only its length": binary.AppendUvarint(nil, 1<<30-1),
+		"empty rooms":     append(binary.AppendUvarint(nil, 1<<20), strings.Repeat(emptyRoom, 1<<19)...),
+	} {
+		var file bytes.Buffer
+		packed := gzip.NewWriter(&file)
+		if _, err := packed.Write(append([]byte(magic), part...)); err != nil || packed.Close() != nil {
+			t.Fatal(err)
+		}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := Check(&file)
+		runtime.ReadMemStats(&after)
+		if taken := after.TotalAlloc - before.TotalAlloc; err == nil || taken > 8<<20 {
+			t.Errorf("a part with %s takes %d MiB: %v", name, taken>>20, err)
+		}
 	}
 }

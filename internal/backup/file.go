@@ -3,13 +3,16 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
 
 	"github.com/klauspost/compress/gzip"
-	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/proto/adminpb"
 )
@@ -18,31 +21,81 @@ import (
 // With gzip's checksum, that shows any damage or cut.
 const magic = "lantern backup 1\n"
 
-// maxPart is more than the removals of all the logs in a part.
-const maxPart = 1 << 30
+// maxField is well over what a gateway puts in one field of a part.
+const maxField = 120 << 10
 
 var errNotABackup = errors.New("it is not a backup that this build can read")
 
-// parts yields those of a file. Only its end without an error shows that they were sound.
-func parts(file io.Reader) iter.Seq2[*adminpb.BackupPart, error] {
-	return func(yield func(*adminpb.BackupPart, error) bool) {
+// item is one of a file's rooms, or the start of a part, which has none.
+type item struct {
+	source *adminpb.BackupSource
+	room   *adminpb.BackupRoom
+}
+
+var errEnough = errors.New("the caller wants no more")
+
+// items yields those of a file. Only its end without an error shows that they were sound.
+func items(file io.Reader) iter.Seq2[item, error] {
+	return func(yield func(item, error) bool) {
 		plain, err := open(file)
-		for isLast := false; err == nil && !isLast; {
-			part := new(adminpb.BackupPart)
-			if err = (protodelim.UnmarshalOptions{MaxSize: maxPart}).UnmarshalFrom(plain, part); err == nil && !yield(part, nil) {
-				return
-			}
-			isLast = part.GetNextPage() == ""
+		for more := true; err == nil && more; {
+			more, err = readPart(plain, func(next item) bool { return yield(next, nil) })
 		}
 		if err == nil {
 			err = checkEnd(plain)
 		}
-		if errors.Is(err, errNotABackup) {
-			yield(nil, err)
-		} else if err != nil {
-			yield(nil, fmt.Errorf("it is damaged or cut short: %w", err))
+		switch {
+		case err == nil, errors.Is(err, errEnough):
+		case errors.Is(err, errNotABackup):
+			yield(item{}, err)
+		default:
+			yield(item{}, fmt.Errorf("it is damaged or cut short: %w", err))
 		}
 	}
+}
+
+// readPart reports whether another part follows. It decodes one field at a time, since a part
+// may have millions of removals, and a small file that says so must not get the memory for them.
+func readPart(plain *bufio.Reader, yield func(item) bool) (more bool, err error) {
+	left, err := binary.ReadUvarint(plain)
+	var source *adminpb.BackupSource
+	for err == nil && left > 0 {
+		var field []byte
+		if field, err = readField(plain, left); err != nil {
+			return false, err
+		}
+		left -= uint64(len(field))
+		var part adminpb.BackupPart
+		if err := proto.Unmarshal(field, &part); err != nil {
+			return false, err
+		}
+		source, more = cmp.Or(part.GetSource(), source), more || part.GetNextPage() != ""
+		next := item{source: source, room: cmp.Or(part.GetRooms()...)}
+		if next.room != nil && (next.room.GetName() == "" || source.GetTaken() == nil) {
+			return false, errors.New("a room has no name or no date")
+		}
+		if !yield(next) {
+			return false, errEnough
+		}
+	}
+	return more, err
+}
+
+// readField returns the next field with its tag. Every field of a part has a length.
+func readField(plain *bufio.Reader, left uint64) ([]byte, error) {
+	tag, tagErr := binary.ReadUvarint(plain)
+	size, sizeErr := binary.ReadUvarint(plain)
+	if err := cmp.Or(tagErr, sizeErr); err != nil {
+		return nil, err
+	}
+	field := binary.AppendUvarint(binary.AppendUvarint(nil, tag), size)
+	if _, kind := protowire.DecodeTag(tag); kind != protowire.BytesType || size > maxField || uint64(len(field))+size > left {
+		return nil, errors.New("a part has a field that no backup has")
+	}
+	head := len(field)
+	field = append(field, make([]byte, size)...)
+	_, err := io.ReadFull(plain, field[head:])
+	return field, err
 }
 
 func open(file io.Reader) (*bufio.Reader, error) {

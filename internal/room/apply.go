@@ -41,7 +41,7 @@ func NeedsTime(entry *logpb.Entry) bool {
 	switch entry.Event.GetKind().(type) {
 	case *signalpb.Event_Moved, *signalpb.Event_Ended, *signalpb.Event_Joined, *signalpb.Event_Left,
 		*signalpb.Event_Published, *signalpb.Event_Unpublished, *signalpb.Event_Granted, *signalpb.Event_Guest, *signalpb.Event_MoveResult,
-		*signalpb.Event_Barred:
+		*signalpb.Event_Barred, *signalpb.Event_Readmitted:
 		return true
 	}
 	switch entry.Detail.(type) {
@@ -170,7 +170,7 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 	case *signalpb.Event_Barred:
 		s.ApplyRemoval(kind.Barred.Identity, s.Departed(kind.Barred.Identity), entry.TimeUs)
 	case *signalpb.Event_Readmitted:
-		s.ApplyReadmission(kind.Readmitted.Identity)
+		s.ApplyReadmission(kind.Readmitted.Identity, entry.TimeUs)
 	case *signalpb.Event_Published:
 		s.lastID = kind.Published.Id
 		s.publish(kind.Published)

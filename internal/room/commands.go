@@ -248,7 +248,7 @@ func (s *State) carryOut(command *clusterpb.Command, on target) (entry *logpb.En
 	if entry.Event.GetRejected() == nil {
 		entry.Temporary = command.Create && command.Temporary
 		if on.saved {
-			entry.Saving = s.saving(command)
+			entry.Saving, entry.ConfirmsSaved = s.saving(command), s.confirmsSaved(command)
 		}
 		if command.ExpectedSize != nil {
 			s.announce(entry, *command.ExpectedSize)

@@ -29,7 +29,7 @@ func (s *State) saving(command *clusterpb.Command) *logpb.Saving {
 	policy, metadata := settingsOf(command)
 	switch {
 	case command.Delete: // Even an unsaved room's timeline must show it.
-		return &logpb.Saving{}
+		return &logpb.Saving{Remember: command.RememberDeletion && s.Version() >= version.RestoreDates}
 	case !sets(command) && command.ExpectedSize == nil:
 		return nil
 	}
@@ -47,6 +47,12 @@ func (s *State) saving(command *clusterpb.Command) *logpb.Saving {
 		return nil
 	}
 	return &logpb.Saving{Saved: saved}
+}
+
+// confirmsSaved reports whether a command whose target is the saved room sets it to what it is. That copies nothing, and outranks a backup.
+func (s *State) confirmsSaved(command *clusterpb.Command) bool {
+	setsAnything := sets(command) || command.ExpectedSize != nil
+	return setsAnything && s.saved != nil && s.Version() >= version.RestoreDates && s.saving(command) == nil
 }
 
 func deletesSaved(entry *logpb.Entry) bool { return entry.Saving != nil && entry.Saving.Saved == nil }

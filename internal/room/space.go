@@ -135,9 +135,13 @@ func (s *State) checkAgainst(space Space, entry *logpb.Entry) *signalpb.Error {
 	case s.decidedSize+s.DepartedSize() >= mostDecided && s.addsDecisions(entry):
 		return refuse(limit, "the changed grants and attributes of those who are or were in the meeting are at their limit of %d MiB", mostDecided>>20)
 	case barred != "" && !s.CanRemove(barred):
-		return refuse(limit, "the room is at its limit of %d removals: readmit somebody first", joining.MaxRemovals)
+		return tooManyRemovals()
 	}
 	return nil
+}
+
+func tooManyRemovals() *signalpb.Error {
+	return refuse(signalpb.Error_CODE_LIMIT, "the room is at its limit of %d removals: readmit somebody first", joining.MaxRemovals)
 }
 
 // hasRoomForKey reports whether the log can remember another idempotency key, and forget none that has yet to lapse.

@@ -22,10 +22,11 @@ type target struct{ meeting, saved bool }
 // Question returns what a gateway asks the store, to find the log that can decide a command.
 func Question(command *clusterpb.Command) *clusterpb.Locate {
 	question := &clusterpb.Locate{
-		Room: command.Room, Create: command.Create || command.Restore != nil || command.Invite != nil, ExpectedSize: command.GetExpectedSize(),
+		Room: command.Room, Create: command.Create || command.Invite != nil, ExpectedSize: command.GetExpectedSize(),
 		KeepAnswer: command.Digest != 0 && !namesMeeting(command),
 	}
-	outlastsMeetings := command.Delete || sets(command) || removes(command)
+	question.Idle = command.Restore != nil
+	outlastsMeetings := question.Idle || command.Delete || sets(command) || removes(command)
 	question.Wake = !command.Create && !namesMeeting(command) && outlastsMeetings
 	question.WakeKeeps = question.Wake && !command.Delete
 	question.WakeCanWait = question.Wake && sets(command) && !closes(nil, command.Change.GetPolicy())

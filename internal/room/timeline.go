@@ -31,11 +31,16 @@ func since(moment *logpb.Moment, command *clusterpb.Command) bool {
 	return command.FirstTriedUs != 0 && moment.GetTimeUs() > command.FirstTriedUs //mutant:boundary-time
 }
 
-// history returns the timeline. A log that has none yet may have had anything happen as late as its last boundary.
+// history returns the timeline.
 func (s *State) history() *logpb.Timeline {
 	if s.timeline != nil {
 		return s.timeline
 	}
+	return s.guessTimeline()
+}
+
+// guessTimeline is for a log that has none yet. Anything may have happened as late as its last boundary.
+func (s *State) guessTimeline() *logpb.Timeline {
 	last := &logpb.Moment{Position: s.boundary.position, TimeUs: s.boundary.timeUs}
 	guess := &logpb.Timeline{Started: last}
 	if s.EndedForGood() {
@@ -59,9 +64,10 @@ func (s *State) trackTimeline(entry *logpb.Entry) {
 		return
 	}
 	if inherited := entry.GetSaving().GetSaved().GetTimeline(); inherited != nil { //mutant:inherit-timeline
-		s.timeline = proto.CloneOf(inherited)
+		s.inherit(inherited)
 	}
 	s.timeline = s.history()
+	s.trackDates(entry)
 	t, now := s.timeline, func() *logpb.Moment { return &logpb.Moment{Position: s.position, TimeUs: entry.TimeUs} }
 	switch crossed := s.boundary.position == s.position; {
 	case crossed && s.Ended():
@@ -78,6 +84,15 @@ func (s *State) trackTimeline(entry *logpb.Entry) {
 	if configures(entry) && deletesSaved(entry) {
 		s.ApplyRevocation(entry.TimeUs)
 	}
+}
+
+// inherit takes the timeline that the store has kept with the saved settings. That of restored ones has only their date.
+func (s *State) inherit(kept *logpb.Timeline) {
+	s.timeline = new(logpb.Timeline)
+	if kept.Restored && kept.Started == nil {
+		s.timeline = s.guessTimeline()
+	}
+	proto.Merge(s.timeline, kept)
 }
 
 // configures reports whether somebody has set something for the meeting or the room.

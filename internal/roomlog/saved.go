@@ -55,13 +55,16 @@ func (p pageRooms) all() iter.Seq[SavedRoom] {
 	}
 }
 
-func (p pageRooms) count() (rooms int) {
+// count returns the number of saved rooms, and the bytes of the tombstones among them.
+func (p pageRooms) count() (rooms, tombstones int) {
 	for room := range p.all() {
-		if !room.isTombstone() {
+		if room.isTombstone() {
+			tombstones += len(pageRooms(nil).with(room))
+		} else {
 			rooms++
 		}
 	}
-	return rooms
+	return rooms, tombstones
 }
 
 func (p pageRooms) find(name string) (SavedRoom, bool) {
@@ -92,6 +95,8 @@ func (p pageRooms) without(drop func(SavedRoom) bool) pageRooms {
 type savedRooms struct {
 	pages       map[pageKey]page
 	count, size int
+	// tombstones is their part of size.
+	tombstones int
 }
 
 type page struct {
@@ -102,7 +107,9 @@ type page struct {
 
 func (s *savedRooms) put(key pageKey, rooms pageRooms, time int64) {
 	old := s.pages[key].rooms
-	s.count, s.size = s.count+rooms.count()-old.count(), s.size+len(rooms)-len(old)
+	count, tombstones := rooms.count()
+	oldCount, oldTombstones := old.count()
+	s.count, s.size, s.tombstones = s.count+count-oldCount, s.size+len(rooms)-len(old), s.tombstones+tombstones-oldTombstones
 	delete(s.pages, key)
 	if len(rooms) > 0 {
 		s.pages[key] = page{bytes.Clone(rooms), time}
@@ -123,7 +130,7 @@ func (t *Table) SavedOn(number uint16) iter.Seq[SavedRoom] {
 func (t *Table) SavedCount() int { return t.saved.count }
 
 // SavedSize returns their bytes.
-func (t *Table) SavedSize() int { return t.saved.size }
+func (t *Table) SavedSize() int { return t.saved.size - t.saved.tombstones }
 
 // page returns a page as the pending batch leaves it.
 func (d *PendingBatch) page(key pageKey) pageRooms {

@@ -29,11 +29,11 @@ const (
 	maxSaved = 512 << 20
 )
 
-// footprint is the bytes that the rooms take: in a copy on disk, in memory, and of both those for saved rooms.
-type footprint struct{ disk, memory, saved int64 }
+// footprint is the bytes that the rooms take: in a copy on disk, in memory, and of both those for saved rooms and for tombstones.
+type footprint struct{ disk, memory, saved, tombstones int64 }
 
 func footprintOf(table *roomlog.Table) footprint {
-	return footprint{int64(table.Size()), int64(table.Memory()), int64(table.SavedSize())}
+	return footprint{int64(table.Size()), int64(table.Memory()), int64(table.SavedSize()), int64(table.TombstoneSize())}
 }
 
 // memoryBudget returns how much of a node's memory the rooms may take. The rest is for the collector, and for writes on their way.
@@ -45,7 +45,7 @@ func savedBudget(limit int64) int64 { return min(memoryBudget(limit)/4, maxSaved
 // planSpace compares the disks' free space with a copy of the rooms, so a figure for it that is
 // some seconds old does no harm: what the rooms have gained since counts against them at once.
 func planSpace(s member.Space, u footprint) lead.Space {
-	plan := lead.Space{SavedFull: u.saved >= savedBudget(s.Memory), Spare: math.MaxInt64}
+	plan := lead.Space{SavedFull: u.saved >= savedBudget(s.Memory), TombstonesFull: u.tombstones >= savedBudget(s.Memory)/2, Spare: math.MaxInt64}
 	if s.Least < 2*u.disk+spaceMargin {
 		plan.Log, plan.Spare = s.Log-segmentSlack, max(s.Quorum-segmentSlack, s.Quorum/8)
 	}
@@ -120,5 +120,8 @@ func (l *leader) tendSpace() {
 	}
 	if plan.SavedFull && !before.SavedFull {
 		report("saved rooms take all the space that they may, so no more are saved")
+	}
+	if plan.TombstonesFull && !before.TombstonesFull {
+		report("too many rooms have been deleted for each to be remembered, so a restore will need --missing")
 	}
 }

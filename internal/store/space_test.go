@@ -35,7 +35,7 @@ func TestRoomsAreRefusedBeforeTheyFillDisksOrMemory(t *testing.T) {
 func TestSavedRoomsCannotCrowdOutMeetings(t *testing.T) {
 	for _, limit := range []int64{64 << 20, 230 << 20, 4 << 30, 64 << 30} {
 		saved := savedBudget(limit)
-		if plan := planSpace(member.Space{Least: math.MaxInt64, Quorum: math.MaxInt64, Memory: limit}, footprint{saved, saved, saved}); !plan.SavedFull || levelOfPlan(plan) != roomy {
+		if plan := planSpace(member.Space{Least: math.MaxInt64, Quorum: math.MaxInt64, Memory: limit}, footprint{disk: saved, memory: saved, saved: saved}); !plan.SavedFull || levelOfPlan(plan) != roomy {
 			t.Errorf("with a limit of %d MiB: %+v", limit>>20, plan)
 		}
 	}

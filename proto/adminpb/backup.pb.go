@@ -155,7 +155,7 @@ type BackupRoom struct {
 	Saved *SavedRoom `protobuf:"bytes,2,opt,name=saved,proto3" json:"saved,omitempty"`
 	// Each is an encoded lantern.log.Removal.
 	Removals [][]byte `protobuf:"bytes,3,rep,name=removals,proto3" json:"removals,omitempty"`
-	// With removals: tells their log from a later one of its name.
+	// With removals: tells their log from a later one of its name. Only version 6 reads it, and takes removals for any other log.
 	LogId         int64 `protobuf:"varint,4,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -295,9 +295,7 @@ type Restored struct {
 	// Only in what the command prints.
 	From *BackupContents `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
 	// The rooms of which something could not be restored.
-	Failed []*RestoreFailure `protobuf:"bytes,820,rep,name=failed,proto3" json:"failed,omitempty"`
-	// Only in a gateway's answer, in place of with_removals, since one room's may take several calls.
-	RemovalsIn    []string `protobuf:"bytes,821,rep,name=removals_in,json=removalsIn,proto3" json:"removals_in,omitempty"`
+	Failed        []*RestoreFailure `protobuf:"bytes,820,rep,name=failed,proto3" json:"failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,13 +375,6 @@ func (x *Restored) GetFrom() *BackupContents {
 func (x *Restored) GetFailed() []*RestoreFailure {
 	if x != nil {
 		return x.Failed
-	}
-	return nil
-}
-
-func (x *Restored) GetRemovalsIn() []string {
-	if x != nil {
-		return x.RemovalsIn
 	}
 	return nil
 }
@@ -569,7 +560,7 @@ const file_adminpb_backup_proto_rawDesc = "" +
 	"\aRestore\x123\n" +
 	"\x06source\x18\x01 \x01(\v2\x1b.lantern.admin.BackupSourceR\x06source\x12/\n" +
 	"\x05rooms\x18\x02 \x03(\v2\x19.lantern.admin.BackupRoomR\x05rooms\x12\x18\n" +
-	"\amissing\x18\x03 \x01(\bR\amissing\"\x95\x02\n" +
+	"\amissing\x18\x03 \x01(\bR\amissing\"\xf3\x01\n" +
 	"\bRestored\x12\x14\n" +
 	"\x05saved\x18\x01 \x01(\rR\x05saved\x12\x12\n" +
 	"\x04kept\x18\x02 \x03(\tR\x04kept\x12\x19\n" +
@@ -577,9 +568,7 @@ const file_adminpb_backup_proto_rawDesc = "" +
 	"\rwith_removals\x18\x04 \x01(\rR\fwithRemovals\x12\x12\n" +
 	"\x04lost\x18\x06 \x01(\bR\x04lost\x121\n" +
 	"\x04from\x18\x05 \x01(\v2\x1d.lantern.admin.BackupContentsR\x04from\x126\n" +
-	"\x06failed\x18\xb4\x06 \x03(\v2\x1d.lantern.admin.RestoreFailureR\x06failed\x12 \n" +
-	"\vremovals_in\x18\xb5\x06 \x03(\tR\n" +
-	"removalsIn\"Z\n" +
+	"\x06failed\x18\xb4\x06 \x03(\v2\x1d.lantern.admin.RestoreFailureR\x06failed\"Z\n" +
 	"\x0eRestoreFailure\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1c\n" +

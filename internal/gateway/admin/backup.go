@@ -14,9 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/replica"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -29,13 +27,16 @@ const (
 	RestorePath      = "/v1/restore"
 )
 
-// isBinary reports whether a path's bodies are protobuf, unless they are errors. JSON would take most of a backup's time.
-func isBinary(path string) bool {
+// isBulky reports whether a path's answers are protobuf for whoever accepts that. JSON would take most of a backup's time.
+func isBulky(path string) bool {
 	path, _, _ = strings.Cut(path, "?")
 	return path == BackupPath || path == RestorePath
 }
 
 const binaryType = "application/x-protobuf"
+
+// takesBinary is false for the commands of version 6.
+func (c *call) takesBinary() bool { return isBulky(c.URL.Path) && c.Header.Get("Accept") == binaryType }
 
 const (
 	// A part has the removals of logsInPart logs, of which logsAtOnce are read at a time.
@@ -85,9 +86,6 @@ func (c *call) backUp() (*adminpb.BackupPart, error) {
 	leader := c.Store.LastHeartbeat(page.shard)
 	if err := c.Store.Outage(page.shard); err != nil || leader == nil {
 		return nil, refusal(signalpb.Error_CODE_UNAVAILABLE, "shard %d cannot be read now", page.shard)
-	}
-	if c.Store.Version(page.shard) < version.Backups {
-		return nil, rejection(room.TooNew("a backup can be made"))
 	}
 	taken := timestamppb.New(time.UnixMicro(c.Store.Time(page.shard).Microseconds()))
 	part := &adminpb.BackupPart{Source: &adminpb.BackupSource{Store: leader.GetStore(), Era: leader.GetEra(), Taken: taken}}

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/restoring"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -18,7 +19,7 @@ func end() *signalpb.Change {
 func (c *call) endMeeting() (*signalpb.Event, error) { return c.change(end()) }
 
 func (c *call) deleteRoom() (*signalpb.Event, error) {
-	return c.submit(&clusterpb.Command{Change: end(), Delete: true})
+	return c.submit(&clusterpb.Command{Change: end(), Delete: true, RememberDeletion: restoring.MayCome(c.heartbeats())})
 }
 
 func (c *call) setMetadata() (*signalpb.Event, error) {

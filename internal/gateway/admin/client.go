@@ -44,21 +44,19 @@ func refuseRedirect(*http.Request, []*http.Request) error { return http.ErrUseLa
 func (c Client) Call(ctx context.Context, method, path string, in, out proto.Message) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
 	defer cancel()
-	lenient := protojson.UnmarshalOptions{DiscardUnknown: true}
-	marshal, unmarshal := protojson.Marshal, lenient.Unmarshal
-	if isBinary(path) {
-		marshal, unmarshal = proto.Marshal, proto.Unmarshal
-	}
 	var body []byte
 	if in != nil {
 		var err error
-		if body, err = marshal(in); err != nil {
+		if body, err = protojson.Marshal(in); err != nil {
 			return err
 		}
 	}
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.URL, "/")+path, bytes.NewReader(body))
 	if err != nil {
 		return err
+	}
+	if isBulky(path) {
+		request.Header.Set("Accept", binaryType)
 	}
 	request.Header.Set("Authorization", "Bearer "+c.Token)
 	for name, value := range map[string]string{keyHeader: c.Key, firstTriedHeader: c.FirstTried} {
@@ -74,11 +72,14 @@ func (c Client) Call(ctx context.Context, method, path string, in, out proto.Mes
 	if body, err = io.ReadAll(response.Body); err != nil {
 		return err
 	}
-	// An empty body is valid protobuf, and would pass for the last part of a backup.
-	hasRightType := !isBinary(path) || response.Header.Get("Content-Type") == binaryType
+	lenient := protojson.UnmarshalOptions{DiscardUnknown: true}
+	unmarshal := lenient.Unmarshal
+	if response.Header.Get("Content-Type") == binaryType {
+		unmarshal = proto.Unmarshal
+	}
 	var failed adminpb.Error
 	switch {
-	case response.StatusCode == http.StatusOK && hasRightType && unmarshal(body, out) == nil:
+	case response.StatusCode == http.StatusOK && unmarshal(body, out) == nil:
 		return nil
 	case lenient.Unmarshal(body, &failed) == nil && failed.GetCode() != "":
 		return &Error{Status: response.StatusCode, Code: failed.GetCode(), Message: failed.GetMessage(), FirstTried: failed.GetFirstTried()}

@@ -1,15 +1,20 @@
 package admin
 
 import (
-	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/names"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/joining"
+	"github.com/lanternwork/lantern/internal/room/restoring"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/adminpb"
@@ -18,150 +23,194 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
+const (
+	// restoreTime leaves a call the time to say which rooms it has not got to.
+	restoreTime = callTimeout * 4 / 5
+	// ownersAtOnce is how many rooms of a call are offered to their owners at a time, so that one which is stuck holds up no other.
+	ownersAtOnce = 8
+)
+
+var (
+	errSavedFull     = errors.New("saved rooms take all the space that the store has for them: give its nodes more memory, or delete some")
+	errNeverStored   = errors.New("it has a name or settings that no cluster can have stored")
+	errSourceUnknown = refusal(signalpb.Error_CODE_UNAVAILABLE, "the shard that it was backed up from cannot be reached now")
+)
+
+// restoration is one call of a restore. A room that fails is named in the answer, and costs no other.
+type restoration struct {
+	*call
+	basis  *clusterpb.RestoreBasis
+	owners errgroup.Group
+
+	mu           sync.Mutex
+	answer       *adminpb.Restored
+	withRemovals map[string]bool
+}
+
 // restore brings back some of a backup's rooms. It is safe to repeat.
 func (c *call) restore() (*adminpb.Restored, error) {
 	var m adminpb.Restore
-	if err := c.readBody(); err != nil {
+	if err := c.decode(&m); err != nil {
 		return nil, err
 	}
-	if err := proto.Unmarshal(c.rawBody, &m); err != nil {
-		return nil, refusal(signalpb.Error_CODE_INVALID, "the body is not what 'lantern restore' sends: %v", err)
-	}
-	offer, removals, err := readRestore(&m)
-	if err != nil {
-		return nil, refusal(signalpb.Error_CODE_INVALID, "%v", err)
-	}
-	if offer.Lost, err = c.isLost(m.GetSource()); err != nil {
-		return nil, err
-	}
-	counts := &adminpb.Restored{Lost: offer.GetLost()}
-	err = c.restoreSaved(offer, counts)
-	if err == nil && (offer.GetLost() || offer.GetMissing()) {
-		err = c.restoreRemovals(removals, counts)
-	}
-	if err != nil {
-		return nil, pending("some of these rooms may not have been restored", err)
-	}
-	return counts, nil
-}
-
-// roomRemovals are some of one room's.
-type roomRemovals struct {
-	room     string
-	logID    int64
-	removals []*logpb.Removal
-}
-
-func readRestore(m *adminpb.Restore) (offer *clusterpb.RestoreRooms, removals []roomRemovals, err error) {
 	if m.GetSource().GetTaken() == nil {
-		return nil, nil, errors.New("the backup does not say when it was taken")
+		return nil, refusal(signalpb.Error_CODE_INVALID, "the backup does not say when it was taken")
 	}
-	taken := m.GetSource().GetTaken().AsTime()
-	offer = &clusterpb.RestoreRooms{TakenUs: taken.UnixMicro(), Missing: m.GetMissing()}
-	for _, r := range m.GetRooms() {
-		saved := r.GetSaved()
-		if room.CheckName(r.GetName()) != nil || room.CheckPolicy(saved.GetPolicy()) != nil || len(saved.GetMetadata()) > room.MaxMetadata {
-			return nil, nil, errors.New("a room has a name or settings that no cluster can have stored")
+	shards := c.heartbeats()
+	for shard, heard := range shards {
+		if heard != nil && c.Store.Version(shard) < version.RestoreDates {
+			return nil, rejection(room.TooNew("a backup can be restored"))
 		}
-		if saved != nil {
-			expires := taken.Add(roomlog.SavedFor) // It was in use.
-			if saved.GetExpires() != nil {
-				expires = saved.GetExpires().AsTime()
-			}
-			settings := &logpb.Saved{Metadata: saved.GetMetadata(), Policy: saved.GetPolicy(), ExpectedSize: saved.GetExpectedSize()}
-			offer.Rooms = append(offer.Rooms, &clusterpb.SavedRoom{Room: r.GetName(), Saved: settings, ExpiresUs: expires.UnixMicro()})
-		}
-		held := roomRemovals{room: r.GetName(), logID: r.GetLogId()}
-		for _, encoded := range r.GetRemovals() {
-			removal := new(logpb.Removal)
-			if err := cmp.Or(proto.Unmarshal(encoded, removal), names.CheckIdentity(removal.GetIdentity())); err != nil {
-				return nil, nil, err
-			}
-			held.removals = append(held.removals, removal)
-		}
-		removals = append(removals, held)
 	}
-	return offer, removals, nil
+	ctx, cancel := context.WithTimeout(c.Context(), restoreTime)
+	defer cancel()
+	r := &restoration{call: c, basis: restoring.Basis(m.GetSource(), shards, m.GetMissing()), withRemovals: map[string]bool{}}
+	r.answer = &adminpb.Restored{Lost: r.basis.GetEmptied()}
+	r.owners.SetLimit(ownersAtOnce)
+	r.restoreRooms(ctx, m.GetRooms())
+	_ = r.owners.Wait() // Failures are in the answer.
+	r.answer.WithRemovals = uint32(len(r.withRemovals))
+	if failed := r.answer.GetFailed(); len(failed) > 0 && !c.takesBinary() { // That command would overlook them, and report success.
+		return nil, pending(fmt.Sprintf("the room %q was not restored", failed[0].GetRoom()), errors.New(failed[0].GetReason()))
+	}
+	return r.answer, nil
 }
 
-// isLost reports whether a shard that was backed up has lately lost all its disks, or is no longer in the cluster.
-// Otherwise whatever it lacks may have been deleted since.
-func (c *call) isLost(source *adminpb.BackupSource) (bool, error) {
-	lost := true
-	for shard := range c.Store.Count() {
-		leader := c.Store.LastHeartbeat(shard)
+// heartbeats returns each shard's last, or nil for one that cannot be reached.
+func (c *call) heartbeats() []*clusterpb.LeaderHeartbeat {
+	all := make([]*clusterpb.LeaderHeartbeat, c.Store.Count())
+	for shard := range all {
+		if c.Store.Available(shard) {
+			all[shard] = c.Store.LastHeartbeat(shard)
+		}
+	}
+	return all
+}
+
+func (r *restoration) restoreRooms(ctx context.Context, rooms []*adminpb.BackupRoom) {
+	var offered []*clusterpb.SavedRoom
+	for _, backup := range rooms {
+		name, saved := backup.GetName(), backup.GetSaved()
 		switch {
-		case leader == nil || !c.Store.Available(shard):
-			return false, refusal(signalpb.Error_CODE_UNAVAILABLE, "shard %d cannot be reached now", shard)
-		case c.Store.Version(shard) < version.Backups:
-			return false, rejection(room.TooNew("a backup can be restored"))
-		}
-		keepsTombstones := leader.GetFounded() && leader.GetTimeUs() < roomlog.RestorableUntil(leader.GetEra()).UnixMicro()
-		if leader.GetStore() == source.GetStore() {
-			return leader.GetEra() != source.GetEra() && keepsTombstones, nil
-		}
-		lost = lost && keepsTombstones
-	}
-	return lost, nil
-}
-
-func (c *call) restoreSaved(offer *clusterpb.RestoreRooms, counts *adminpb.Restored) error {
-	outcomes, err := c.Store.Restore(c.Context(), offer)
-	if err != nil {
-		return err
-	}
-	for _, r := range offer.GetRooms() {
-		outcome := outcomes[r.GetRoom()]
-		restored := outcome == clusterpb.RestoreRooms_OUTCOME_SAVED
-		if outcome == clusterpb.RestoreRooms_OUTCOME_HAS_LOG {
-			if restored, err = c.restoreInLog(r.GetRoom(), &clusterpb.RestoreLog{Saved: r.GetSaved(), TakenUs: offer.GetTakenUs()}); err != nil {
-				return err
+		case r.basis == nil:
+			r.fail(name, errSourceUnknown)
+		case room.CheckName(name) != nil || room.CheckPolicy(saved.GetPolicy()) != nil || len(saved.GetMetadata()) > room.MaxMetadata:
+			r.failForGood(name, errNeverStored)
+		default:
+			if saved != nil {
+				offered = append(offered, r.offerOf(name, saved))
 			}
-		}
-		switch {
-		case restored:
-			counts.Saved++
-		case outcome == clusterpb.RestoreRooms_OUTCOME_LEFT_OUT:
-			counts.LeftOut = append(counts.LeftOut, r.GetRoom())
-		case outcome != clusterpb.RestoreRooms_OUTCOME_NOT_NEEDED:
-			counts.Kept = append(counts.Kept, r.GetRoom())
+			r.restoreRemovals(ctx, name, backup.GetRemovals())
 		}
 	}
-	return nil
-}
-
-func (c *call) restoreRemovals(all []roomRemovals, counts *adminpb.Restored) error {
-	last := ""
-	for _, r := range all {
-		m := &clusterpb.RestoreLog{LogId: r.logID}
-		for _, removal := range r.removals {
-			if joining.CarriesOver(removal, c.clock(r.room).Microseconds()) {
-				m.Removals = append(m.Removals, removal)
-			}
-		}
-		if len(m.GetRemovals()) == 0 {
-			continue
-		}
-		restored, err := c.restoreInLog(r.room, m)
-		if err != nil {
-			return err
-		}
-		if restored && r.room != last {
-			counts.WithRemovals, last = counts.GetWithRemovals()+1, r.room
+	results := r.Store.Restore(ctx, r.basis, offered)
+	for _, saved := range offered {
+		switch name, result := saved.GetRoom(), results[saved.GetRoom()]; {
+		case result.Err != nil:
+			r.fail(name, result.Err)
+		case result.Outcome == clusterpb.RestoreRooms_OUTCOME_HAS_LOG:
+			r.askOwner(ctx, name, &clusterpb.RestoreLog{Saved: saved.GetSaved(), Basis: r.basis}, r.noteSaved)
+		default:
+			r.noteSaved(name, result.Outcome)
 		}
 	}
-	return nil
 }
 
-// restoreInLog has a room's owner decide, and reports whether that took anything.
-func (c *call) restoreInLog(name string, m *clusterpb.RestoreLog) (bool, error) {
-	reply, err := c.Command(c.Context(), &clusterpb.Command{Room: name, Id: hash(rand.Text()), Restore: m}, nil)
-	switch refused := reply.GetOutcome().GetRejected(); {
-	case err != nil:
-		return false, err
-	case refused == nil, refused.GetCode() == signalpb.Error_CODE_CONFLICT:
-		return refused == nil, nil
+func (r *restoration) offerOf(name string, saved *adminpb.SavedRoom) *clusterpb.SavedRoom {
+	expires := time.UnixMicro(r.basis.GetTakenUs()).Add(roomlog.SavedFor) // It was in use.
+	if saved.GetExpires() != nil {
+		expires = saved.GetExpires().AsTime()
+	}
+	settings := &logpb.Saved{Metadata: saved.GetMetadata(), Policy: saved.GetPolicy(), ExpectedSize: saved.GetExpectedSize()}
+	return &clusterpb.SavedRoom{Room: name, Saved: settings, ExpiresUs: expires.UnixMicro()}
+}
+
+// restoreRemovals checks no identity, since a removal takes ones that no token may have.
+func (r *restoration) restoreRemovals(ctx context.Context, name string, encoded [][]byte) {
+	if !restoring.WantsRemovals(r.basis) {
+		return
+	}
+	m := new(clusterpb.RestoreLog)
+	for _, each := range encoded {
+		removal := new(logpb.Removal)
+		if err := proto.Unmarshal(each, removal); err != nil || len(removal.GetIdentity()) > room.MaxIdentity {
+			r.failForGood(name, errors.New("it has a removal that no cluster can have stored"))
+		} else if joining.CarriesOver(removal, r.clock(name).Microseconds()) {
+			m.Removals = append(m.Removals, removal)
+		}
+	}
+	if len(m.GetRemovals()) > 0 {
+		r.askOwner(ctx, name, m, r.noteRemovals)
+	}
+}
+
+// askOwner has a room's owner decide, in the background.
+func (r *restoration) askOwner(ctx context.Context, name string, m *clusterpb.RestoreLog, note func(string, clusterpb.RestoreRooms_Outcome)) {
+	r.owners.Go(func() error {
+		reply, err := r.Command(ctx, &clusterpb.Command{Room: name, Id: hash(rand.Text()), Restore: m}, nil)
+		switch refused := reply.GetOutcome().GetRejected(); {
+		case err != nil:
+			r.fail(name, err)
+		case refused == nil:
+			note(name, clusterpb.RestoreRooms_OUTCOME_SAVED)
+		case refused.GetCode() == signalpb.Error_CODE_CONFLICT:
+			note(name, clusterpb.RestoreRooms_OUTCOME_KEPT)
+		case refused.GetCode() == signalpb.Error_CODE_NOT_FOUND:
+			note(name, clusterpb.RestoreRooms_OUTCOME_LEFT_OUT)
+		case MayPass(rejection(refused)):
+			r.fail(name, rejection(refused))
+		default:
+			r.failForGood(name, rejection(refused))
+		}
+		return nil
+	})
+}
+
+// MayPass reports whether a call that has failed so may succeed if it is made again.
+func MayPass(err error) bool {
+	failed, _ := errors.AsType[*Error](err)
+	return failed != nil && (failed.Status == http.StatusTooManyRequests || failed.Status > http.StatusNotImplemented)
+}
+
+func (r *restoration) noteSaved(name string, outcome clusterpb.RestoreRooms_Outcome) {
+	switch outcome {
+	case clusterpb.RestoreRooms_OUTCOME_SAVED:
+		r.add(&adminpb.Restored{Saved: 1})
+	case clusterpb.RestoreRooms_OUTCOME_KEPT:
+		r.add(&adminpb.Restored{Kept: []string{name}})
+	case clusterpb.RestoreRooms_OUTCOME_LEFT_OUT:
+		r.add(&adminpb.Restored{LeftOut: []string{name}})
+	case clusterpb.RestoreRooms_OUTCOME_FULL:
+		r.failForGood(name, errSavedFull)
 	default:
-		return false, rejection(refused)
 	}
+}
+
+func (r *restoration) noteRemovals(name string, outcome clusterpb.RestoreRooms_Outcome) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if outcome == clusterpb.RestoreRooms_OUTCOME_SAVED {
+		r.withRemovals[name] = true
+	}
+}
+
+func (r *restoration) fail(name string, why error) {
+	r.add(&adminpb.Restored{Failed: []*adminpb.RestoreFailure{{Room: name, Reason: explain(why).Message, Temporary: true}}})
+}
+
+func (r *restoration) failForGood(name string, why error) {
+	r.add(&adminpb.Restored{Failed: []*adminpb.RestoreFailure{{Room: name, Reason: why.Error()}}})
+}
+
+func (r *restoration) add(more *adminpb.Restored) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	AddRestored(r.answer, more)
+}
+
+// AddRestored adds one answer of a restore to others.
+func AddRestored(total, more *adminpb.Restored) {
+	saved, withRemovals := total.GetSaved()+more.GetSaved(), total.GetWithRemovals()+more.GetWithRemovals()
+	proto.Merge(total, more)
+	total.Saved, total.WithRemovals = saved, withRemovals
 }

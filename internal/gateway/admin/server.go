@@ -130,7 +130,7 @@ func serve(c *call, w http.ResponseWriter) {
 	switch {
 	case c.answer != nil:
 		defer c.written()
-	case err == nil && isBinary(c.URL.Path):
+	case err == nil && c.takesBinary():
 		contentType = binaryType
 		c.answer, _ = proto.Marshal(body) // It fails only as JSON would.
 	default:

@@ -83,6 +83,9 @@ func Restore(from *logpb.State, present Participants, meetings *epochs.Meetings)
 	for _, removal := range from.Removals {
 		p.change(removal.Identity, func(r *record) { r.removal = removal })
 	}
+	for _, readmission := range from.Readmissions {
+		p.change(readmission.Identity, func(r *record) { r.readmission = readmission })
+	}
 	return Entrance{
 		present: present, meetings: meetings, policy: from.Policy, people: p, exits: from.SessionExits, spent: from.Departed,
 		arrivals: from.Arrivals, clockSkewUs: from.ClockSkewUs, issuerAheadUs: from.IssuerAheadUs,
@@ -99,6 +102,7 @@ func (e *Entrance) SaveTo(to *logpb.State) {
 	to.TransferTokens = listOf(p, moved, func(r *record) *logpb.KeptTransferToken { return r.transferToken })
 	to.Invitations = listOf(p, invited, func(r *record) *logpb.Invitation { return r.invitation })
 	to.Removals = listOf(p, removed, func(r *record) *logpb.Removal { return r.removal })
+	to.Readmissions = listOf(p, readmitted, func(r *record) *logpb.Removal { return r.readmission })
 	to.Policy, to.SessionExits, to.Departed, to.Arrivals = e.policy, e.exits, e.spent, e.arrivals
 	to.ClockSkewUs, to.IssuerAheadUs = e.clockSkewUs, e.issuerAheadUs
 }
@@ -108,6 +112,9 @@ func (e *Entrance) RemembersUntilUs() int64 {
 	untilUs := e.arrivals.GetGuestsUntilUs()
 	for r := range e.people.all(removed) {
 		untilUs = max(untilUs, r.removal.ExpiresUs, r.removal.UntilUs)
+	}
+	for r := range e.people.all(readmitted) {
+		untilUs = max(untilUs, r.readmission.UntilUs)
 	}
 	return untilUs
 }
@@ -123,7 +130,7 @@ func (e *Entrance) ApplyJoin(identity string, token *logpb.Credentials, nowUs in
 		r.removal = proto.CloneOf(r.removal)
 		r.removal.Returned = true
 	}
-	e.people.put(record{identity: identity, guestExit: r.guestExit, invitation: afterJoin(r.invitation, token), removal: r.removal})
+	e.people.put(record{identity: identity, guestExit: r.guestExit, invitation: afterJoin(r.invitation, token), removal: r.removal, readmission: r.readmission})
 	return r.last
 }
 
@@ -131,7 +138,7 @@ func (e *Entrance) ApplyJoin(identity string, token *logpb.Credentials, nowUs in
 func (e *Entrance) ApplyFinalEnd() {
 	e.policy, e.exits, e.people.attended = nil, nil, nil
 	e.people.changeAll(func(r *record) {
-		*r = record{identity: r.identity, transferToken: r.transferToken, invitation: r.invitation, removal: r.removal}
+		*r = record{identity: r.identity, transferToken: r.transferToken, invitation: r.invitation, removal: r.removal, readmission: r.readmission}
 	}, recent, decided, dormant, goneGuests, returning)
 }
 
@@ -144,7 +151,10 @@ func (e *Entrance) ApplyFreshStart(nowUs int64) {
 		if !CarriesOver(r.removal, nowUs) {
 			r.removal = nil
 		}
-	}, removed)
+		if !CarriesOver(r.readmission, nowUs) {
+			r.readmission = nil
+		}
+	}, removed, readmitted)
 }
 
 // ApplyEmptyWaitingRoom drops every guest, and keeps the policy.

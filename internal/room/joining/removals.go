@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -36,6 +37,7 @@ func (e *Entrance) ApplyRemoval(identity string, held HeldToken, nowUs int64) {
 		CutoffUs:  max(e.Cutoff(held, nowUs), r.removal.GetCutoffUs()),
 		ExpiresUs: max(min(expiresUs, untilUs), r.removal.GetExpiresUs()),
 	}
+	r.readmission = nil
 	r.place, r.transferToken, r.invitation = 0, nil, settled(r.invitation, logpb.Invitation_FATE_REVOKED)
 	if out := proto.CloneOf(r.last); out != nil {
 		out.Removed, out.MeetingId, out.Override = true, uint64(e.meetings.MeetingID()), nil
@@ -61,16 +63,33 @@ func CarriesOver(removal *logpb.Removal, nowUs int64) bool {
 	return max(removal.GetExpiresUs(), removal.GetUntilUs()) > nowUs
 }
 
-// ApplyRestored adds a backup's removals, where the log has none of its own.
+// ApplyRestored takes the removals that an owner has chosen from a backup.
 func (e *Entrance) ApplyRestored(removals []*logpb.Removal) {
 	for _, removal := range removals {
-		e.people.change(removal.Identity, func(r *record) { r.removal = cmp.Or(r.removal, removal) })
+		e.people.change(removal.Identity, func(r *record) {
+			if r.removal == nil || e.datesReadmissions() {
+				r.removal, r.readmission = removal, nil
+			}
+		})
 	}
 }
 
-// ApplyReadmission lifts a removal.
-func (e *Entrance) ApplyReadmission(identity string) {
-	e.people.change(identity, func(r *record) { r.removal = nil })
+// ApplyReadmission lifts a removal. What it leaves outranks that of any backup from before now, for as long as one could carry over.
+func (e *Entrance) ApplyReadmission(identity string, nowUs int64) {
+	e.people.change(identity, func(r *record) {
+		if e.datesReadmissions() {
+			cutoffUs := max(e.Cutoff(r.last, nowUs), r.removal.GetCutoffUs())
+			r.readmission = &logpb.Removal{Identity: identity, CutoffUs: cutoffUs, UntilUs: nowUs + removalCarriesFor.Microseconds()}
+		}
+		r.removal = nil
+	})
+}
+
+func (e *Entrance) datesReadmissions() bool { return e.present.Version() >= version.RestoreDates }
+
+// Readmission returns what is left of an identity's removal once that has been lifted, or nil.
+func (e *Entrance) Readmission(identity string) *logpb.Removal {
+	return e.people.of(identity).readmission
 }
 
 // Removal returns the removal that holds against an identity, or nil.

@@ -1,13 +1,11 @@
 package lead
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	rules "github.com/lanternwork/lantern/internal/room"
-	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/internal/room/restoring"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -19,11 +17,11 @@ var (
 	errRestoreNoSpace = errors.New("the shard is short of space, or its list of shards is being changed")
 )
 
-// restore saves those of a backup's rooms that have no log and no newer state. It gives the call the
+// restore saves those of a backup's rooms that have no log and no later record. It gives the call the
 // failure of any name that this shard does not answer for, so that the gateway asks on for those.
 func (t *Term) restore(c *call, m *clusterpb.RestoreRooms) {
 	switch h := &t.pendingBatch.Header; {
-	case h.Version() < version.Backups:
+	case h.Version() < version.RestoreDates:
 		c.obstacle = errRestoreTooNew
 		return
 	case t.space.Refuses || h.Seal != 0:
@@ -32,17 +30,20 @@ func (t *Term) restore(c *call, m *clusterpb.RestoreRooms) {
 	}
 	var restored []roomlog.SavedRoom
 	c.outcomes = make([]clusterpb.RestoreRooms_Outcome, len(m.GetRooms()))
+	unnamedUs := t.pendingBatch.DeletedUs(roomlog.Unnamed)
 	for i, room := range m.GetRooms() {
-		asked := call{request: c.request}
-		switch {
-		case t.pendingBatch.Deleted(room.GetRoom()): //mutant:restore-spares-deleted
+		asked, live := call{request: c.request}, t.liveRecord(room.GetRoom())
+		live.UnnamedUs = unnamedUs
+		switch verdict := restoring.Settings(m.GetBasis(), room.GetSaved(), live); {
+		case live.Saved == nil && verdict == restoring.Keep: // It was deleted here, though its name may have passed on since.
 			c.outcomes[i] = clusterpb.RestoreRooms_OUTCOME_KEPT
 		case t.checkName(&asked, room.GetRoom()):
-			c.outcomes[i] = t.outcomeOfRestore(m, room)
+			c.outcomes[i] = t.outcomeOfRestore(room, live, verdict)
 		default:
 			c.failure, c.clearance = asked.failure, asked.clearance
 		}
 		if c.outcomes[i] == clusterpb.RestoreRooms_OUTCOME_SAVED {
+			room.Saved.Timeline = &logpb.Timeline{SavedUs: m.GetBasis().GetTakenUs(), Restored: true}
 			expires := uint64(time.UnixMicro(room.GetExpiresUs()).Unix())
 			restored = append(restored, roomlog.SavedRoom{Name: []byte(room.GetRoom()), Expires: expires, Settings: mustMarshal(room.GetSaved())})
 		}
@@ -53,39 +54,55 @@ func (t *Term) restore(c *call, m *clusterpb.RestoreRooms) {
 	t.pendingBatch.SaveAll(restored)
 }
 
-func (t *Term) outcomeOfRestore(m *clusterpb.RestoreRooms, room *clusterpb.SavedRoom) clusterpb.RestoreRooms_Outcome {
-	present, isSaved := t.pendingBatch.Saved(room.GetRoom())
+// liveRecord returns what the shard has of a room's settings. If the room has a log, only its owner knows their date.
+func (t *Term) liveRecord(name string) restoring.Live {
+	room, isSaved := t.pendingBatch.Saved(name)
+	if !isSaved {
+		return restoring.Live{DateUs: t.pendingBatch.DeletedUs(name)}
+	}
+	saved := t.describeSaved(room).GetSaved()
+	timeline := saved.GetTimeline()
+	saved.Timeline = nil
+	// Earlier versions have only dates that other things move too.
+	lastUsed := time.Unix(int64(room.Expires)+1, 0).Add(-roomlog.SavedFor)
+	dateUs := cmp.Or(timeline.GetSavedUs(), timeline.GetConfigured().GetTimeUs(), lastUsed.UnixMicro())
+	return restoring.Live{Saved: saved, DateUs: dateUs, Restored: timeline.GetRestored()}
+}
+
+func (t *Term) outcomeOfRestore(room *clusterpb.SavedRoom, live restoring.Live, verdict restoring.Verdict) clusterpb.RestoreRooms_Outcome {
 	hasLog := t.placed(room.GetRoom())
+	grows := live.Saved == nil || len(room.GetSaved().GetMetadata()) > len(live.Saved.GetMetadata())
 	switch {
-	case room.GetExpiresUs() <= t.pendingBatch.Header.Time, isSaved && t.hasSettings(present, room.GetSaved()):
+	case room.GetExpiresUs() <= t.pendingBatch.Header.Time, verdict == restoring.Same:
 		return clusterpb.RestoreRooms_OUTCOME_NOT_NEEDED
-	case isSaved && hasLog && !m.GetLost(): // Its owner knows how old they are.
-		return clusterpb.RestoreRooms_OUTCOME_HAS_LOG
-	case isSaved && (hasLog || !t.isOlder(present, m)): //mutant:restore-spares-newer
-		return clusterpb.RestoreRooms_OUTCOME_KEPT
-	case !isSaved && !m.GetLost() && !m.GetMissing(): //mutant:restore-needs-loss
+	case verdict == restoring.LeaveOut:
 		return clusterpb.RestoreRooms_OUTCOME_LEFT_OUT
 	case hasLog:
 		return clusterpb.RestoreRooms_OUTCOME_HAS_LOG
+	case verdict == restoring.Keep:
+		return clusterpb.RestoreRooms_OUTCOME_KEPT
+	case t.space.SavedFull && grows:
+		return clusterpb.RestoreRooms_OUTCOME_FULL
 	}
 	return clusterpb.RestoreRooms_OUTCOME_SAVED
 }
 
-func (t *Term) hasSettings(room roomlog.SavedRoom, want *logpb.Saved) bool {
-	settings := t.describeSaved(room).GetSaved()
-	settings.Timeline = nil
-	return proto.Equal(settings, want)
+// deleteSaved takes the deletion of a room, which need not have been saved.
+func (t *Term) deleteSaved(name string, remember bool) {
+	t.unsave(name)
+	h := &t.pendingBatch.Header
+	switch {
+	case !remember && (!h.Founded || !restoring.InWindow(h.Era, h.Time)):
+	case t.space.TombstonesFull && h.Version() >= version.RestoreDates:
+		t.pendingBatch.NoteDeletion(roomlog.Unnamed)
+	default:
+		t.pendingBatch.NoteDeletion(name)
+	}
 }
 
-// isOlder reports whether a saved room was last configured before a backup was taken, as one from an old disk or an earlier backup was.
-// A shard that began on empty disks may have a new clock, so there the write must also be from before its era.
-func (t *Term) isOlder(room roomlog.SavedRoom, m *clusterpb.RestoreRooms) bool {
-	writtenBy := time.Unix(int64(room.Expires)+1, 0).Add(-roomlog.SavedFor)
-	if timeline := t.describeSaved(room).GetSaved().GetTimeline(); timeline.GetConfigured() != nil { // The expiry moves at any use.
-		writtenBy = time.UnixMicro(rules.ConfiguredBy(timeline))
+// unsave writes no page for a room that is not saved.
+func (t *Term) unsave(name string) {
+	if _, isSaved := t.pendingBatch.Saved(name); isSaved {
+		t.pendingBatch.Unsave(name)
 	}
-	if m.GetLost() && writtenBy.After(epochs.StartOfEra(t.pendingBatch.Header.Era)) {
-		return false
-	}
-	return writtenBy.UnixMicro() < m.GetTakenUs()
 }

@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/enum"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -11,69 +14,125 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-func TestAShardThatKeptItsDisksTakesOnlySettingsThatAreNewerThanItsOwn(t *testing.T) {
-	s := newService(t)
+// offer gives the shard one room of a backup, whose settings are some metadata.
+func (s *service) offer(basis *clusterpb.RestoreBasis, name, metadata string) string {
+	room := &clusterpb.SavedRoom{Room: name, Saved: &logpb.Saved{Metadata: metadata}, ExpiresUs: s.now.Add(roomlog.SavedFor).UnixMicro()}
+	asked := call{request: new(clusterpb.ToStore)}
+	s.term.restore(&asked, &clusterpb.RestoreRooms{Rooms: []*clusterpb.SavedRoom{room}, Basis: basis})
+	return enum.Word(asked.outcomes[0]) + ": " + s.term.savedNow(name).GetMetadata()
+}
+
+func (s *service) upgrade() {
 	s.term.pendingBatch.Header.Upgrade()
-	s.term.pendingBatch.Save("r", mustMarshal(&logpb.Saved{Metadata: "on the disk"}))
-	written := s.now
-	for range 10 {
-		s.commit()
-	}
-	for _, c := range []struct {
-		name    string
-		taken   time.Time
-		missing bool
-		want    clusterpb.RestoreRooms_Outcome
-	}{
-		{"absent", s.now, false, clusterpb.RestoreRooms_OUTCOME_LEFT_OUT},
-		{"absent", s.now, true, clusterpb.RestoreRooms_OUTCOME_SAVED},
-		{"r", written, true, clusterpb.RestoreRooms_OUTCOME_KEPT},
-		{"r", s.now, false, clusterpb.RestoreRooms_OUTCOME_SAVED},
-		{"r", s.now, false, clusterpb.RestoreRooms_OUTCOME_NOT_NEEDED},
-	} {
-		backedUp := &clusterpb.SavedRoom{Room: c.name, Saved: &logpb.Saved{Metadata: "in the backup"}, ExpiresUs: c.taken.Add(roomlog.SavedFor).UnixMicro()}
-		asked := call{request: new(clusterpb.ToStore)}
-		s.term.restore(&asked, &clusterpb.RestoreRooms{Rooms: []*clusterpb.SavedRoom{backedUp}, TakenUs: c.taken.UnixMicro(), Missing: c.missing})
-		has := s.term.savedNow(c.name).GetMetadata() == "in the backup"
-		if isLeft := c.want == clusterpb.RestoreRooms_OUTCOME_LEFT_OUT || c.want == clusterpb.RestoreRooms_OUTCOME_KEPT; asked.outcomes[0] != c.want || has == isLeft {
-			t.Errorf("%+v: got %v, and the shard has the backup's settings: %t", c, asked.outcomes[0], has)
+	s.term.round.changesHeader = true
+}
+
+func (s *service) takenNow() *clusterpb.RestoreBasis {
+	s.wait(3 * time.Second)
+	defer s.wait(3 * time.Second)
+	return &clusterpb.RestoreBasis{TakenUs: s.now.UnixMicro()}
+}
+
+func wantOutcomes(t *testing.T, pairs ...string) {
+	t.Helper()
+	for i := 0; i < len(pairs); i += 2 {
+		if pairs[i] != pairs[i+1] {
+			t.Errorf("offer %d ends as %q, want %q", i/2+1, pairs[i], pairs[i+1])
 		}
 	}
 }
 
+func TestAShardThatKeptItsDisksTakesOnlySettingsThatAreNewerThanItsOwn(t *testing.T) {
+	s := newService(t)
+	s.upgrade()
+	first := s.takenNow()
+	s.term.pendingBatch.Save("r", mustMarshal(&logpb.Saved{Metadata: "on the disk"}))
+	older, last := s.takenNow(), s.takenNow()
+	wantOutcomes(t,
+		s.offer(last, "absent", "last"), "left_out: ",
+		s.offer(&clusterpb.RestoreBasis{Missing: true}, "absent", "last"), "saved: last",
+		s.offer(first, "r", "first"), "kept: on the disk",
+		s.offer(older, "r", "older"), "saved: older",
+		s.offer(last, "r", "last"), "saved: last",
+		s.offer(last, "r", "last"), "not_needed: last",
+		s.offer(older, "r", "older"), "kept: last")
+}
+
 // An old disk has a log of the room, whose end then renews the settings' expiry.
 func TestOldSettingsGrowNoNewerByBeingUsed(t *testing.T) {
-	s, workers := withStandby(t)
-	s.term.pendingBatch.Header.Upgrade()
-	s.startMeeting(workers[0])
-	s.term.save("r", &logpb.Saving{Saved: &logpb.Saved{Metadata: "on the disk"}})
-	configured := &logpb.Moment{TimeUs: s.now.UnixMicro()}
-	for range 10 {
-		s.commit()
-	}
-	offer := &clusterpb.RestoreRooms{TakenUs: s.now.UnixMicro(), Rooms: []*clusterpb.SavedRoom{
-		{Room: "r", Saved: &logpb.Saved{Metadata: "in the backup"}, ExpiresUs: s.now.Add(roomlog.SavedFor).UnixMicro()},
-	}}
-	expect := func(want clusterpb.RestoreRooms_Outcome) {
-		t.Helper()
-		if got := s.term.outcomeOfRestore(offer, offer.GetRooms()[0]); got != want {
-			t.Errorf("got %v, want %v", got, want)
-		}
-	}
-	s.commit()
-	expect(clusterpb.RestoreRooms_OUTCOME_HAS_LOG)
+	for name, dated := range map[string]func(setUs, nowUs int64) *logpb.Timeline{
+		"version 6": func(setUs, _ int64) *logpb.Timeline { return &logpb.Timeline{Configured: &logpb.Moment{TimeUs: setUs}} },
+		"a moderator has changed a meeting": func(setUs, nowUs int64) *logpb.Timeline {
+			return &logpb.Timeline{SavedUs: setUs, Configured: &logpb.Moment{TimeUs: nowUs}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, workers := withStandby(t)
+			s.upgrade()
+			s.startMeeting(workers[0])
+			s.term.save("r", &logpb.Saving{Saved: &logpb.Saved{Metadata: "on the disk"}})
+			setUs := s.now.UnixMicro()
+			basis := s.takenNow()
+			wantOutcomes(t, s.offer(basis, "r", "backup"), "has_log: on the disk")
 
-	claim := s.table.Room("r").Claim
-	owner := roomlog.Writer{Room: "r", Epoch: claim.GetEpoch(), Worker: claim.GetOwner().GetId()}
-	s.term.bequeath(owner, &logpb.Timeline{Configured: configured})
-	if err := s.term.pendingBatch.Delete(owner); err != nil {
-		t.Fatal(err)
+			claim := s.table.Room("r").Claim
+			owner := roomlog.Writer{Room: "r", Epoch: claim.GetEpoch(), Worker: claim.GetOwner().GetId()}
+			s.term.bequeath(owner, dated(setUs, s.now.UnixMicro()))
+			if err := s.term.pendingBatch.Delete(owner); err != nil {
+				t.Fatal(err)
+			}
+			s.commit()
+			wantOutcomes(t, s.offer(basis, "r", "backup"), "saved: backup")
+		})
 	}
-	s.commit()
-	expect(clusterpb.RestoreRooms_OUTCOME_SAVED)
+}
 
-	s.term.save("r", &logpb.Saving{Saved: &logpb.Saved{Metadata: "on the disk"}})
-	expect(clusterpb.RestoreRooms_OUTCOME_KEPT)
+func TestOnlyADeletionSinceTheLossOutranksMissing(t *testing.T) {
+	s := newService(t)
+	s.upgrade()
+	deletion := &logpb.Saving{Remember: true}
+	s.term.save("before the backup", deletion)
+	basis := s.takenNow()
+	s.term.save("before the loss", deletion)
+	basis.LostUs, basis.Emptied = s.takenNow().TakenUs, true
+	s.term.save("since the loss", deletion)
+	s.term.takeBackSaved("handed back", nil)
+	missing := proto.CloneOf(basis)
+	missing.Missing = true
+	wantOutcomes(t,
+		s.offer(basis, "before the backup", "m"), "saved: m",
+		s.offer(basis, "before the loss", "m"), "left_out: ",
+		s.offer(missing, "before the loss", "m"), "saved: m",
+		s.offer(missing, "since the loss", "m"), "kept: ",
+		s.offer(basis, "handed back", "m"), "saved: m")
+}
+
+func TestTombstonesHaveASpaceOfTheirOwnAndARestoreKnowsWhenThatRanOut(t *testing.T) {
+	s := newService(t)
+	s.upgrade()
+	basis := s.takenNow()
+	basis.LostUs, basis.Emptied = basis.TakenUs, true
+	s.term.save("first", &logpb.Saving{Remember: true})
+	s.commit()
+	if saved, tombstones := s.table.SavedSize(), s.table.TombstoneSize(); saved != 0 || tombstones == 0 {
+		t.Errorf("saved rooms take %d bytes, and tombstones %d", saved, tombstones)
+	}
+	s.term.SetSpace(Space{TombstonesFull: true})
+	s.term.save("second", &logpb.Saving{Remember: true})
+	if s.term.pendingBatch.DeletedUs("second") != 0 {
+		t.Error("there is another tombstone")
+	}
+	wantOutcomes(t, s.offer(basis, "first", "m"), "kept: ", s.offer(basis, "second", "m"), "left_out: ")
+}
+
+func TestARestoreAddsNothingToSavedRoomsThatAreFull(t *testing.T) {
+	s := newService(t)
+	s.upgrade()
+	s.term.pendingBatch.Save("r", mustMarshal(&logpb.Saved{Metadata: "old"}))
+	basis := s.takenNow()
+	basis.Missing = true
+	s.term.SetSpace(Space{SavedFull: true})
+	wantOutcomes(t, s.offer(basis, "absent", ""), "full: ", s.offer(basis, "r", "longer"), "full: old", s.offer(basis, "r", "new"), "saved: new")
 }
 
 func TestAWorkerThatDiesInAnOutageIsNotBilledForIt(t *testing.T) {

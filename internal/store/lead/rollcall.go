@@ -12,7 +12,6 @@ import (
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
-	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 // When disks are lost or restored, the owners that ran on have the only record of their rooms' latest locks and removals.
@@ -167,7 +166,7 @@ func (t *Term) takeBack(from *Peer, remains *clusterpb.Remains) {
 	t.roll.due, t.round.news = t.now.Add(rollCallLimit), true
 	traits := roomlog.Traits{Participants: remains.GetParticipants(), Version: remains.GetVersion(), Ended: remains.GetEnded(), Expected: remains.GetExpectedSize()}
 	if t.pendingBatch.Replace(remains.GetLog(), traits, t.cfg.Lineage) == nil {
-		t.save(name, &logpb.Saving{Saved: remains.GetSaved()})
+		t.takeBackSaved(name, remains.GetSaved())
 		t.round.TakenBack++
 	}
 }

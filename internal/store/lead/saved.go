@@ -20,7 +20,16 @@ func (t *Term) save(room string, saving *logpb.Saving) {
 	case saving.GetSaved() != nil:
 		t.pendingBatch.Save(room, mustMarshal(saving.GetSaved()))
 	default:
-		t.pendingBatch.DeleteSaved(room)
+		t.deleteSaved(room, saving.GetRemember())
+	}
+}
+
+// takeBackSaved copies the settings of a room that its owner has handed back. If it has none, nobody need have deleted it.
+func (t *Term) takeBackSaved(room string, saved *logpb.Saved) {
+	if saved == nil {
+		t.unsave(room)
+	} else {
+		t.pendingBatch.Save(room, mustMarshal(saved))
 	}
 }
 

@@ -19,6 +19,8 @@ type Space struct {
 	Refuses, Sheds bool
 	// SavedFull means that saved rooms may not grow.
 	SavedFull bool
+	// TombstonesFull means that further deletions are remembered only by their date.
+	TombstonesFull bool
 	// Log is the bytes that a trim could free at most. It is 0 unless a disk is short.
 	Log int64
 	// Spare is the bytes that copies may take, and so may the writes that were on their way when the shard began to shed.

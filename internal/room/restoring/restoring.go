@@ -1,0 +1,103 @@
+// Package restoring decides what a restore takes from a backup. It compares the backup's record with the live one, and the later date wins.
+//
+// The store asks it about rooms that have no log, and a room's owner about the rest. journal/restore-by-dates.md has the reasons.
+package restoring
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// commitLag allows for a change that a backup has just missed, as it had yet to commit.
+const commitLag = time.Second
+
+// Live is what the cluster has of a room's saved settings.
+type Live struct {
+	// Saved has no timeline. It is nil if the room is not saved.
+	Saved *logpb.Saved
+	// DateUs is when the settings were last set, or deleted. It is 0 if nothing is known of them.
+	DateUs int64
+	// Restored means that they are from a backup, and have its date.
+	Restored bool
+	// UnnamedUs is the date of the last deletion that the shard had no space to remember by name, or 0.
+	UnnamedUs int64
+}
+
+// Verdict is what becomes of a backup's settings for a room.
+type Verdict int
+
+// The verdicts.
+const (
+	// Take replaces the live record.
+	Take Verdict = iota
+	// Same means that the cluster has those settings.
+	Same
+	// Keep means that the live record is the later.
+	Keep
+	// LeaveOut means that the room may have been deleted since the backup, and the operator has not asked for such rooms.
+	LeaveOut
+)
+
+// Settings compares a backup's saved settings with the live ones.
+func Settings(basis *clusterpb.RestoreBasis, backup *logpb.Saved, live Live) Verdict {
+	if live.Saved == nil {
+		return unsaved(basis, live)
+	}
+	switch {
+	case proto.Equal(live.Saved, backup):
+		return Same
+	case live.Restored && live.DateUs >= basis.GetTakenUs(), !live.Restored && isLater(basis, live.DateUs): //mutant:restore-spares-newer
+		return Keep
+	}
+	return Take
+}
+
+func unsaved(basis *clusterpb.RestoreBasis, live Live) Verdict {
+	deletedSinceLoss := basis.GetLostUs() != 0 && live.DateUs >= basis.GetLostUs()
+	switch {
+	case deletedSinceLoss: //mutant:restore-spares-deleted
+		return Keep
+	case basis.GetMissing():
+		return Take
+	case !basis.GetEmptied(), isLater(basis, max(live.DateUs, live.UnnamedUs)): //mutant:restore-needs-loss
+		return LeaveOut
+	}
+	return Take
+}
+
+// isLater reports whether a caller's change outranks the backup. One from after the loss always does, since the shard's clock may be new.
+func isLater(basis *clusterpb.RestoreBasis, dateUs int64) bool {
+	sinceLoss := basis.GetLostUs() != 0 && dateUs >= basis.GetLostUs()
+	return sinceLoss || dateUs != 0 && dateUs >= basis.GetTakenUs()-commitLag.Microseconds()
+}
+
+// Policy returns that of a running meeting whose room takes a backup's settings. Somebody last set it at setUs, which may be 0.
+// A restore may close a meeting's door, and never opens it.
+func Policy(basis *clusterpb.RestoreBasis, backup, live *signalpb.Policy, setUs int64) *signalpb.Policy {
+	if isLater(basis, setUs) {
+		return live
+	}
+	policy := new(signalpb.Policy)
+	proto.Merge(policy, backup)
+	policy.Locked = new(backup.GetLocked() || live.GetLocked())
+	policy.WaitingRoom = new(backup.GetWaitingRoom() || live.GetWaitingRoom())
+	return policy
+}
+
+// WantsRemovals reports whether a restore offers a backup's removals at all.
+func WantsRemovals(basis *clusterpb.RestoreBasis) bool {
+	return basis.GetEmptied() || basis.GetMissing()
+}
+
+// TakesRemoval compares a backup's removal with the identity's last removal or readmission, which may be nil.
+func TakesRemoval(backup, live *logpb.Removal) bool {
+	if live != nil && live.GetCutoffUs() >= backup.GetCutoffUs() { //mutant:restore-spares-old-log
+		return false
+	}
+	return true
+}

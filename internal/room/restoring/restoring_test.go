@@ -1,0 +1,79 @@
+package restoring
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/proto/adminpb"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// at returns a time in seconds, counted as eras are.
+func at(seconds uint32) int64 { return epochs.StartOfEra(seconds).UnixMicro() }
+
+func TestTheLaterRecordWins(t *testing.T) {
+	backup, other := &logpb.Saved{Metadata: "backup"}, &logpb.Saved{Metadata: "other"}
+	sound, emptied := &clusterpb.RestoreBasis{TakenUs: at(100)}, &clusterpb.RestoreBasis{TakenUs: at(100), LostUs: at(200), Emptied: true}
+	slowClock := &clusterpb.RestoreBasis{TakenUs: at(100), LostUs: at(50), Emptied: true}
+	for name, c := range map[string]struct {
+		basis              *clusterpb.RestoreBasis
+		live               Live
+		plain, withMissing Verdict
+	}{
+		"the same settings":                  {sound, Live{Saved: backup, DateUs: at(1)}, Same, Same},
+		"older settings":                     {sound, Live{Saved: other, DateUs: at(98)}, Take, Take},
+		"settings that had yet to commit":    {sound, Live{Saved: other, DateUs: at(100) - 1}, Keep, Keep},
+		"new settings by a slow clock":       {slowClock, Live{Saved: other, DateUs: at(60)}, Keep, Keep},
+		"an older backup's by a slow clock":  {slowClock, Live{Saved: other, DateUs: at(60), Restored: true}, Take, Take},
+		"a later backup's":                   {emptied, Live{Saved: other, DateUs: at(150), Restored: true}, Keep, Keep},
+		"nothing, in a sound shard":          {sound, Live{}, LeaveOut, Take},
+		"a deletion, in a sound shard":       {sound, Live{DateUs: at(300)}, LeaveOut, Take},
+		"nothing, after a loss":              {emptied, Live{}, Take, Take},
+		"a deletion before the backup":       {emptied, Live{DateUs: at(90)}, Take, Take},
+		"a deletion before the loss":         {emptied, Live{DateUs: at(150)}, LeaveOut, Take},
+		"a deletion since the loss":          {emptied, Live{DateUs: at(200)}, Keep, Keep},
+		"a deletion since, by a slow clock":  {slowClock, Live{DateUs: at(60)}, Keep, Keep},
+		"a deletion whose name was not kept": {emptied, Live{UnnamedUs: at(300)}, LeaveOut, Take},
+	} {
+		missing := proto.CloneOf(c.basis)
+		missing.Missing = true
+		if plain, withMissing := Settings(c.basis, backup, c.live), Settings(missing, backup, c.live); plain != c.plain || withMissing != c.withMissing {
+			t.Errorf("against %s the verdict is %d, and with --missing %d", name, plain, withMissing)
+		}
+	}
+}
+
+func TestWhatHasBecomeOfABackupsShard(t *testing.T) {
+	const week = uint32(Window / time.Second)
+	source := &adminpb.BackupSource{Store: 1, Era: 10, Taken: timestamppb.New(epochs.StartOfEra(100))}
+	shard := func(store uint64, era, age uint32, founded bool) *clusterpb.LeaderHeartbeat {
+		return &clusterpb.LeaderHeartbeat{Store: store, Era: era, TimeUs: at(era + age), Founded: founded}
+	}
+	type shards = []*clusterpb.LeaderHeartbeat
+	for name, c := range map[string]struct {
+		shards           shards
+		lostUs           int64
+		emptied, mayCome bool
+	}{
+		"nothing, in its first week": {shards{shard(1, 10, 100, true)}, 0, false, true},
+		"nothing, later":             {shards{shard(1, 10, week, true), shard(2, 20, week, true)}, 0, false, false},
+		"founded again":              {shards{shard(2, 20, week, true), shard(1, 200, 5, true)}, at(200), true, true},
+		"founded again long ago":     {shards{shard(1, 200, week, true)}, at(200), false, false},
+		"another era on old disks":   {shards{shard(1, 200, 5, false)}, at(100), false, true},
+		"a new cluster":              {shards{shard(2, 210, 5, true), shard(3, 200, 5, true)}, at(200), true, true},
+		"another shard is down":      {shards{shard(1, 10, week, true), nil}, 0, false, true},
+	} {
+		basis := Basis(source, c.shards, false)
+		if basis.TakenUs != at(100) || basis.LostUs != c.lostUs || basis.Emptied != c.emptied || MayCome(c.shards) != c.mayCome {
+			t.Errorf("%s: {%v}, and a restore may come: %t", name, basis, MayCome(c.shards))
+		}
+	}
+	if basis := Basis(source, shards{nil, shard(2, 200, 5, true)}, false); basis != nil {
+		t.Errorf("a shard that is down passes for {%v}", basis)
+	}
+}

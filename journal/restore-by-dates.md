@@ -1,0 +1,46 @@
+# A restore by dates
+
+## The problem
+
+The store, the owner and the gateway each guessed why something of a backup was absent: from undated tombstones, a log's id, whether a log existed, and whether two policies were equal. Models that tested backups showed 14 ways in which those guesses lost a lock or a removal, brought back a deleted room, or harmed running meetings (bugs 4030 to 4035 and 4038).
+
+## The rule
+
+`room/restoring` compares the backup's record with the live one, and the later date wins. The store asks it for rooms with no log, and the owner for the rest.
+
+| Record | Its date |
+| --- | --- |
+| A backup | When its part was read |
+| Saved settings | When a caller last set them, even to the same values. Restored ones keep their backup's date |
+| A deletion | Its tombstone's expiry less 7 days, and in a log its entry's time |
+| A meeting's policy | When somebody last set it |
+| A removal or a readmission | Its cutoff, which is on the app's clock |
+
+A shard that began on empty disks may have a new clock, so whatever a caller has written since the start of that era wins too.
+
+## Options
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| The date of a backup's room | That of its part. Files keep their format, and old ones need no rule of their own | A date for each room, which the store would have had to keep up with every repeated call |
+| The date of a tombstone | Its expiry. An old one then reads as from the start of its era, which is right for both of its uses | A new field, and a rule for tombstones without it |
+| Which shards remember deletions | Those that a gateway tells to, with each deletion, since only gateways hear every shard | All, always: every cluster would copy a week's deletions forward every two minutes |
+| Too many tombstones | One that stands for all further deletions, after which a restore needs `--missing` and says so | Refusing deletions, which the manual promises to take; or forgetting some in silence |
+| A restore before an upgrade is finished | Refused, as the manual already said. A backup works | A second set of rules for logs without dates |
+
+## The review
+
+A model that worked on the store read the design first.
+
+- Missing rooms must come back only if the shard was lost, and not merely because it is young. The rule has that.
+- A readmission's cutoff must be at least that of the removal which it lifts, and win a tie. It does.
+- An earlier shard of a name's chain must not answer "left out" for a room that a later one has. It now answers only for a deletion since the loss.
+- It asked that a readmission which gets 404 leave a record too. We did not follow that: the caller is told that nothing happened, and the manual names the case.
+
+## What remains
+
+After old disks, or a second era, the time of the loss is not known. Any remembered deletion since the backup then outranks `--missing`. A readmission from before version 7 left no record, so a backup from less than a day before the upgrade can undo it.
+
+## Cost
+
+Version 7 adds three fields to a timeline, two to an entry, one to a deletion, and a list of readmissions to a snapshot, which shares the limit of 10,000 with removals.
