@@ -23,6 +23,15 @@ var unitMutants = []struct {
 	{"a stall empties the sockets", "media/plane", "TestNoCoreSendsAfterAStallUntilItHearsFromAClient", edits{mutate.Skip("stalled-socket")}},
 	{"a stall empties the inboxes", "media/plane", "TestNoCoreSendsAfterAStallUntilItHearsFromAClient", edits{mutate.Value("stalled-inbox", "part.closed")}},
 
+	// Evidence that a log has gone back.
+	{"a later generation is a loss", "store", "TestASecondRestoreFromALongerLogRecallsTheRoomsMadeInBetween", edits{mutate.Value("later-generation", "false")}},
+	{"an outdated leader serves nobody", "store", "TestAWorkerStopsNodesThatHaveAllReturnedToStaleMarks", edits{mutate.Value("outdated-serves-nobody", "false")}},
+	{"nodes hear witnesses before they compare", "store", "TestAServersLaterLineageIsHeardBeforeAComparison", edits{mutate.Skip("hello-witnesses")}},
+	{"a run heeds a peer's later lineage", "store/member", "TestAPeerStopsARunThatStaleMarksHaveBegun", edits{mutate.Value("heed-peers", "laterEra")}},
+	{"a node follows no earlier lineage", "store/member", "TestANodeFollowsNoLeaderOfAnEarlierLineage", edits{mutate.Value("follow-no-earlier-lineage", "false")}},
+	{"a lineage is named above every witness's", "store/member", "TestAWitnessOfAFastClockCausesOneComparison", edits{mutate.Skip("name-above-witnesses")}},
+	{"a worker that cannot follow starts no roll call", "store", "TestAShardThatIsFoundedInTheWrongPlaceCallsTheRollOnceThatIsCorrected", edits{mutate.Value("roll-awaits-list", "false")}},
+
 	{"a gateway acknowledges only what has committed", "livekit/rtc", "TestACrashInAStoreOutageLosesNoPacket", edits{mutate.Statement("withhold-sack", "c.safe = true")}},
 	{"an earlier association's marks are passed over", "livekit/rtc", "TestPacketsThatARestartLostAreRepeatedAtAnotherGateway", edits{mutate.True("marks-since-restart")}},
 	{"a packet that new keys have cost is a rejoin", "livekit/rtc", "TestAPacketThatARestartLostForGoodIsARejoin", edits{mutate.False("gap-after-restart")}},

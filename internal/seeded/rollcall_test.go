@@ -178,7 +178,7 @@ func TestAnOwnerThatMissedOneRollCallReplacesNothingAtTheNext(t *testing.T) {
 		strike := prepare(d)
 		d.arrive(d.asking("host"))
 		late := d.makeZombie()
-		late.shards.servedBeat.Progress += uint64(time.Hour.Microseconds())
+		late.shards.testimony.Served().Progress += uint64(time.Hour.Microseconds())
 		d.owner().Kill()
 		strike()
 		d.command(&clusterpb.Command{Create: true, Change: changeOf(`policy {locked: true}`)})

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/room/epochs"
@@ -138,7 +136,7 @@ func (s *Store) elect() {
 	}
 	s.fenced = s.lineage
 	s.number++
-	cfg := lead.Config{Outage: s.w.Now - s.fell, Retention: 5 * time.Second, Lineage: s.lineage, Kept: s.kept, Progress: s.progress}
+	cfg := lead.Config{Outage: s.w.Now - s.fell, Retention: 5 * time.Second, Lineage: s.lineage, KeptOf: func(uint64) uint64 { return s.kept }, Progress: s.progress}
 	cfg.RollCall = s.callsRoll && s.table.Header().RollCallOwed
 	s.term = lead.New(s.w.clock(), s.table, cfg)
 	s.w.tell("the store has a leader")
@@ -262,9 +260,7 @@ type simShards struct {
 	clock          shards.Clock
 	clusterVersion uint32
 	lineage        uint64
-	// synced says that the present leader has answered the Sync. ServedBeat is the last heartbeat of one that did.
-	synced     bool
-	servedBeat *clusterpb.LeaderHeartbeat
+	testimony      shards.Testimony
 }
 
 func (s *Store) connect(c *simShards) *simShards {
@@ -285,7 +281,7 @@ func (c *simShards) dial() {
 	c.served, s.nextLeaderHeartbeat = far, 0
 	listen(far, func(m *clusterpb.ToStore) {
 		if m.GetSync() != nil && s.term == term {
-			term.Greet(peer, c.servedBeat)
+			term.Greet(peer, c.testimony.Served())
 			term.Subscribe(peer, m, s.w.clock(), s.micros())
 		} else {
 			s.inbox = append(s.inbox, func() { term.Handle(peer, m) })
@@ -299,17 +295,14 @@ func (c *simShards) dial() {
 			c.lineage = m.GetLeaderHeartbeat().GetLineage()
 			c.heardLeader = s.w.Now
 			if c.leader != near {
-				c.leader, c.synced = near, false
+				c.leader = near
+				c.testimony.Follow(m.GetLeaderHeartbeat())
 				c.onLeader(0)
-			} else if c.synced {
-				c.servedBeat = m.GetLeaderHeartbeat()
+			} else {
+				c.testimony.Hear(m)
 			}
 		case c.leader == near:
-			c.synced = c.synced || m.GetSynced() != nil
-			if progress := m.GetAssign().GetProgress(); c.synced && progress > c.servedBeat.GetProgress() && c.servedBeat.GetTerm() == s.number {
-				c.servedBeat = proto.CloneOf(c.servedBeat)
-				c.servedBeat.Progress = progress
-			}
+			c.testimony.Hear(m)
 			c.onMessage(0, m)
 		}
 	})

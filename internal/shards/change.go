@@ -131,8 +131,9 @@ func (c *change) dial(ctx context.Context, cfg Config) error {
 			return fmt.Errorf("store %s is in a list that begins with store %s, and a cluster's first shard must stay its first", l.set.StoreID(0), storeid.ID(list.GetShards()[0].GetStore()))
 		}
 	}
+	c.from = cmp.Or(c.from, c.offered())
 	if c.from == nil {
-		return errors.New("these shards have no list yet: they get one from the cluster's workers and gateways, once any upgrade has been finished")
+		return errors.New("these shards have no list yet: they get one from the cluster's workers and gateways. If one was founded in the wrong place, name the same shards as those do")
 	}
 	for _, shard := range shardlist.Serving(c.from) {
 		if !slices.Contains(shardlist.Stores(listings(c.wanted)), shard.GetStore()) {
@@ -141,6 +142,16 @@ func (c *change) dial(ctx context.Context, cfg Config) error {
 				return fmt.Errorf("store %s must show that it is empty before it is taken out: %w", storeid.ID(shard.GetStore()), err)
 			}
 			c.involved = append(c.involved, l)
+		}
+	}
+	return nil
+}
+
+// offered returns the list that the servers have, if it is of the wanted shards. A shard that was founded in the wrong place takes that only from a command.
+func (c *change) offered() *logpb.ShardList {
+	for _, l := range c.wanted {
+		if list := l.state.GetOfferedList(); list != nil && shardlist.Is(list, shardlist.Stores(listings(c.wanted))) {
+			return list
 		}
 	}
 	return nil

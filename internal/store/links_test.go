@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/store/lead"
+	"github.com/lanternwork/lantern/internal/store/member"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -14,7 +15,7 @@ import (
 // A worker repeats its whole backlog on a new link, maybe before any heartbeat.
 func TestWorkerLeftUnreadOnANewLinkIsNotLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, hello := newLinks(newObserver(), newClock()), &clusterpb.Hello{Worker: &logpb.Worker{Id: 1}}
+		l, hello := newLinks(newObserver(), newClock(), member.NewWitnesses()), &clusterpb.Hello{Worker: &logpb.Worker{Id: 1}}
 		l.setLeading(true)
 		defer l.setLeading(false)
 		l.observer.opened(hello)

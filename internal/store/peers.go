@@ -139,7 +139,7 @@ func (ps *peers) standInForHeartbeat(state *clusterpb.NodeState) {
 }
 
 // heartbeat sends the leader's heartbeat, which also tells a peer that it is accepted. A link
-// gets it at once, after the list of shards, if the term, the cluster version or that list is news to it.
+// gets it at once, after the list of shards, if the term, the generation, the cluster version or that list is news to it.
 func (ps *peers) heartbeat(beat *clusterpb.LeaderHeartbeat) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
@@ -152,7 +152,8 @@ func (ps *peers) heartbeat(beat *clusterpb.LeaderHeartbeat) {
 		if p.isSibling() || !ps.accept(p, ps.check(p.Hello)) {
 			continue
 		}
-		news := p.beat.GetTerm() != beat.GetTerm() || p.beat.GetClusterVersion() != beat.GetClusterVersion() || p.beat.GetListVersion() != beat.GetListVersion()
+		news := p.beat.GetTerm() != beat.GetTerm() || p.beat.GetGeneration() != beat.GetGeneration() ||
+			p.beat.GetClusterVersion() != beat.GetClusterVersion() || p.beat.GetListVersion() != beat.GetListVersion()
 		if news && beat.GetListVersion() != 0 {
 			p.conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_ShardList{ShardList: list()}})
 		}

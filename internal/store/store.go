@@ -85,8 +85,9 @@ type node struct {
 // Run serves until ctx ends. A leader hands over before it returns.
 func Run(ctx context.Context, cfg Config) error {
 	cfg.retention = cmp.Or(cfg.retention, defaultRetention)
+	cfg.Member.Witnesses = member.NewWitnesses()
 	n := &node{cfg: cfg, clock: newClock(), observer: newObserver()}
-	n.links = newLinks(n.observer, n.clock)
+	n.links = newLinks(n.observer, n.clock, cfg.Member.Witnesses)
 	n.clock.wallError = cfg.wallError
 
 	// The links outlast the member, or this node would report that they all closed.

@@ -33,6 +33,8 @@ type fakeWorker struct {
 	// waits holds the time from each change to its acknowledgement, and assigned the time of the last Assign.
 	waits    []time.Duration
 	assigned time.Time
+	// recalled names the rooms that a roll call has asked for. It hands none back.
+	recalled []string
 }
 
 type fakeRoom struct {
@@ -90,7 +92,7 @@ func (w *fakeWorker) sync(int) {
 	defer w.mu.Unlock()
 	holdings := &clusterpb.Sync{}
 	for _, r := range w.list {
-		holdings.Holdings = append(holdings.Holdings, &clusterpb.Holding{Room: r.name, Epoch: r.claim.GetEpoch()})
+		holdings.Holdings = append(holdings.Holdings, &clusterpb.Holding{Room: r.name, Epoch: r.claim.GetEpoch(), Position: r.acked})
 	}
 	w.store.Send(0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Sync{Sync: holdings}})
 	for _, r := range w.list {
@@ -108,6 +110,9 @@ func (w *fakeWorker) receive(_ int, m *clusterpb.FromStore) {
 		r := &fakeRoom{name: log.GetRoom(), claim: log.GetClaim(), acked: log.GetFirst() + uint64(len(log.GetRecords())) - 1}
 		w.drop(r.name)
 		w.rooms[r.name], w.list, w.assigned = r, append(w.list, r), now
+	}
+	if recall := m.GetRecall(); recall != nil {
+		w.recalled = append(w.recalled, recall.GetRoom())
 	}
 	if revoke := m.GetRevoke(); revoke != nil && revoke.GetEpoch() == w.rooms[revoke.GetRoom()].epoch() {
 		w.drop(revoke.GetRoom())

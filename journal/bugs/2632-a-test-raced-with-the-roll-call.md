@@ -6,3 +6,7 @@
 That is right, and loses nothing. But the test is about a name that nothing speaks for, and usually killed the nodes before that heartbeat.
 
 **Fix.** The worker is restarted too. With a pause of a second before the kills, the old test failed and the new one passed three times. Its assertions are unchanged.
+
+**It was a bug all the same.** A room that was younger than the last heartbeat was lost with its lock, which [bug 2901](2901-a-new-room-was-not-handed-back.md) mended. The pause has gone from the test, and the exception from P1.
+Reading that fix showed three more ways for a worker's evidence to lag an acknowledgement. A heartbeat can be 100 ms older than an `Assign` that it follows, and replaced its revision. An `Assign` or an acknowledgement that came before the answer to a `Sync` did not count.
+And a generation that rose within a lineage had the worker written off until its next heartbeat. [All three are closed](../evidence-of-a-loss.md). `shards.TestATestimonyNeverLagsAnAcknowledgement` has the first two, and the third has no test of its own.

@@ -4691,7 +4691,7 @@ type Shard struct {
 	Cordons []uint64 `protobuf:"fixed64,180,rep,packed,name=cordons,proto3" json:"cordons,omitempty"`
 	// Names the workers and gateways that are not ready for the list's pending shards.
 	Unready []string `protobuf:"bytes,200,rep,name=unready,proto3" json:"unready,omitempty"`
-	// The list that workers and gateways have lately offered to a shard which has none, and which it could not take.
+	// The list that workers and gateways have lately offered to the shard, which could not take it.
 	OfferedList   *logpb.ShardList `protobuf:"bytes,800,opt,name=offered_list,json=offeredList,proto3" json:"offered_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

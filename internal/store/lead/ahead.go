@@ -9,20 +9,32 @@ import (
 // If the nodes' disks have gone back, a worker or a client may know more of a room than its log does.
 // That room alone is then claimed again. The new claim leaps over the epochs that were lost.
 
-// Greet takes the last heartbeat that a peer had from a leader that served it.
-func (t *Term) Greet(from *Peer, heard *clusterpb.LeaderHeartbeat) {
-	lost := heard.GetLineage() != t.cfg.Lineage && revisionOf(heard) > t.cfg.Kept
-	from.heardLost = from.heardLost || lost
-	from.writtenOff = heard.GetGeneration() < t.table.Header().KeptGeneration //mutant:written-off
-	if t.roll != nil && !from.writtenOff {
-		t.roll.loss = t.roll.loss || lost
-		t.roll.remembered = t.roll.remembered || heard.GetProgress() != 0
-	}
+// point is a place in the shard's history. Revisions of two branches have no order, so the generation comes first.
+type point struct {
+	generation uint32
+	revision   uint64
 }
 
-// revisionOf returns the last revision of the log that a heartbeat tells of.
-func revisionOf(beat *clusterpb.LeaderHeartbeat) uint64 {
-	return beat.GetProgress() - uint64(beat.GetEra())<<32
+// pointOf returns the last that a heartbeat tells of.
+func pointOf(beat *clusterpb.LeaderHeartbeat) point {
+	return point{beat.GetGeneration(), beat.GetProgress() - uint64(beat.GetEra())<<32}
+}
+
+func (p point) isAfter(other point) bool {
+	laterGeneration := p.generation > other.generation //mutant:later-generation
+	return laterGeneration || p.generation == other.generation && p.revision > other.revision
+}
+
+// Greet takes the last heartbeat that a peer had from a leader that served it. Only a roll call has a use for it.
+func (t *Term) Greet(from *Peer, heard *clusterpb.LeaderHeartbeat) {
+	if t.roll == nil {
+		return
+	}
+	kept := point{t.table.Header().KeptGeneration, t.cfg.KeptOf(heard.GetLineage())}
+	from.writtenOff = heard.GetGeneration() < kept.generation //mutant:written-off
+	from.heardLost = heard.GetLineage() != t.cfg.Lineage && pointOf(heard).isAfter(kept)
+	t.roll.loss = t.roll.loss || from.heardLost
+	t.roll.remembered = t.roll.remembered || heard.GetProgress() != 0 && !from.writtenOff
 }
 
 // isAhead reports whether a worker has been told of a claim or a record that a room's log lacks.
@@ -33,8 +45,6 @@ func (t *Term) isAhead(worker *Peer, h *clusterpb.Holding) bool {
 		return false
 	case !t.owns(worker, h):
 		return h.GetEpoch() > stored.Claim.GetEpoch()
-	case h.GetPosition() == 0: // A worker of the previous release names no position.
-		return worker.heardLost && t.inherited(stored)
 	}
 	return h.GetPosition() > stored.End //mutant:owner-ahead
 }

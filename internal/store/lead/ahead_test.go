@@ -18,7 +18,7 @@ func afterComparison(t *testing.T) (s *service, w1, g *Peer, next string, reclai
 	if err := s.table.Apply(roomlog.FenceLineage(s.table, 0, s.now.UnixMicro(), 5)); err != nil {
 		t.Fatal(err)
 	}
-	s.term = New(s.now, s.table, Config{Retention: time.Minute, Lineage: 5, Kept: 100})
+	s.term = New(s.now, s.table, Config{Retention: time.Minute, Lineage: 5})
 	s.term.Begin(s.now, s.now.UnixMicro())
 	next = fmt.Sprint("w1/", 1<<32+2+1<<16+5)
 	return s, w1, g, next, []string{"w1: revoke r/1 for " + next, "w1: assign r " + next + " CAUSE_RELEASED, 3 records", "w1: standbys r " + next + ">w2"}
@@ -27,19 +27,14 @@ func afterComparison(t *testing.T) (s *service, w1, g *Peer, next string, reclai
 func TestARoomIsClaimedAgainOnlyIfItsOwnerIsAheadOfItsLog(t *testing.T) {
 	for name, c := range map[string]struct {
 		position uint64
-		heard    *clusterpb.LeaderHeartbeat
 		ahead    bool
 	}{
-		"the log has all":               {2, &clusterpb.LeaderHeartbeat{Progress: 200}, false},
-		"the log has more":              {1, nil, false},
-		"the log lacks a record":        {3, nil, true},
-		"no position, nothing lost":     {0, &clusterpb.LeaderHeartbeat{Lineage: 4, Progress: 100}, false},
-		"no position, this history":     {0, &clusterpb.LeaderHeartbeat{Lineage: 5, Progress: 101}, false},
-		"no position, a commit is lost": {0, &clusterpb.LeaderHeartbeat{Lineage: 4, Progress: 101}, true},
+		"the log has all":        {2, false},
+		"the log has more":       {1, false},
+		"the log lacks a record": {3, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, w1, _, next, reclaimed := afterComparison(t)
-			s.term.Greet(w1, c.heard)
 			s.sync(w1, &clusterpb.Holding{Room: "r", Epoch: 1, Position: c.position})
 			if c.ahead {
 				s.commit(append(reclaimed, "w1: revoke r/1 for "+next, "w1: all standbys r "+next+">w2", "w1: synced")...)
@@ -94,6 +89,31 @@ func TestEveryFoundingAndEveryComparisonIsAnnounced(t *testing.T) {
 		s.term.TellStandings()
 		if !k.last().GetStanding().GetNoticeOwed() || k.last().GetStanding().GetLineage() != s.term.cfg.Lineage {
 			t.Errorf("after %s the worker is told %v", name, k.last())
+		}
+	}
+}
+
+func TestAServersGenerationAndRevisionAreComparedAsOnePair(t *testing.T) {
+	for name, c := range map[string]struct {
+		generation       uint32
+		revision         uint64
+		lost, writtenOff bool
+	}{
+		"the kept log's end":                {7, 100, false, false},
+		"a later revision":                  {7, 101, true, false},
+		"a later generation, a shorter log": {8, 3, true, false},
+		"an earlier one, a longer log":      {6, 500, false, true},
+	} {
+		s := newService(t)
+		s.term.pendingBatch.Header.RollCallOwed, s.term.pendingBatch.Header.KeptGeneration = true, 7
+		s.term.pendingBatch.Header.Upgrade()
+		if err := s.table.Apply(s.term.Seal(nil, 1, true)); err != nil {
+			t.Fatal(err)
+		}
+		term, server := New(s.now, s.table, Config{Lineage: 5, RollCall: true, KeptOf: func(uint64) uint64 { return 100 }}), &Peer{}
+		term.Greet(server, &clusterpb.LeaderHeartbeat{Lineage: 4, Generation: c.generation, Era: 2, Progress: 2<<32 + c.revision})
+		if term.roll.loss != c.lost || server.heardLost != c.lost || server.writtenOff != c.writtenOff {
+			t.Errorf("with %s the server has heard of a loss: %v, and is written off: %v", name, server.heardLost, server.writtenOff)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 // Rooms are hashed to shards, so two lists of shards at once would let one room exist twice. Each shard
@@ -20,16 +21,23 @@ var (
 // offerLasts covers many heartbeats, at each of which a server offers its list again.
 const offerLasts = 5 * time.Second
 
-// offer is a server's word that a version of the list has been committed somewhere.
+// offer is a server's word that a list has been committed somewhere.
 type offer struct {
-	version uint64
+	list    *logpb.ShardList
 	untilUs int64
 }
 
 // outdated reports whether some server has a later list than the shard. The shard's disks may then have been restored.
 func (t *Term) outdated() bool {
-	h := &t.pendingBatch.Header
-	return t.workersList > h.ListVersion || t.offered.version > h.ListVersion && h.Time < t.offered.untilUs
+	return t.workersList > t.pendingBatch.Header.ListVersion || t.offeredList() != nil
+}
+
+// offeredList returns one that is later than the shard's, and that a server has just offered, or nil.
+func (t *Term) offeredList() *logpb.ShardList {
+	if h := &t.pendingBatch.Header; t.offered.list.GetVersion() > h.ListVersion && h.Time < t.offered.untilUs {
+		return t.offered.list
+	}
+	return nil
 }
 
 // seal keeps the shard empty while a new series is begun, or undoes that.
@@ -58,7 +66,7 @@ func (t *Term) startList(m *clusterpb.StartList, from *clusterpb.Hello) error {
 	place := shardlist.PlaceOf(t.cfg.Store, shardlist.Stores(shardlist.Serving(list)))
 	passedOn := from.GetWorker() != nil || from.GetGateway() != ""
 	if passedOn && list.GetVersion() > h.ListVersion {
-		t.offered = offer{list.GetVersion(), h.Time + offerLasts.Microseconds()}
+		t.offered = offer{list, h.Time + offerLasts.Microseconds()}
 	}
 	switch {
 	case list.GetVersion() <= h.ListVersion:

@@ -67,6 +67,13 @@ func latestList(view []health.Observation) (version uint64) {
 	return version
 }
 
+// followers leaves out the workers that have a later list than the shard. They send it heartbeats, but no Sync until it has that list.
+func (t *Term) followers(view []health.Observation) []health.Observation {
+	return slices.DeleteFunc(slices.Clone(view), func(o health.Observation) bool {
+		return o.Hello.GetListVersion() > t.pendingBatch.Header.ListVersion //mutant:roll-awaits-list
+	})
+}
+
 // yield forgets a name that a later shard has taken.
 func (t *Term) yield(name string) {
 	if _, last, listed := t.placeInChain(name); !listed || last || !t.has(name) {

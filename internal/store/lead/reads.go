@@ -48,6 +48,7 @@ func (t *Term) describe() *clusterpb.Shard {
 	shard, header := t.cfg.Describe(), t.table.Header()
 	shard.Era, shard.Version = header.Era, header.Version()
 	shard.List, shard.Seal, shard.Floor = header.List(), header.Seal, header.Floor
+	shard.OfferedList = t.offeredList()
 	return shard
 }
 

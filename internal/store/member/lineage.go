@@ -116,6 +116,14 @@ func (all comparisons) last() comparison {
 	return all[len(all)-1]
 }
 
+// after returns the first that followed a lineage, or else the last.
+func (all comparisons) after(lineage uint64) comparison {
+	if i := slices.IndexFunc(all, func(c comparison) bool { return c.Term > lineage }); i >= 0 {
+		return all[i]
+	}
+	return all.last()
+}
+
 // sum leaves out NewEra, Earlier and Founding, so that the previous release accepts the stamp.
 func (all comparisons) sum() string {
 	if len(all) == 0 {
@@ -143,6 +151,11 @@ func (m *Member) Term() uint64 { return m.Raft().Status().File.Vote().Term }
 
 // Kept returns the last revision of the log that the nodes kept when they last compared theirs, or 0 if that is not known.
 func (m *Member) Kept() uint64 { return m.running().origin.Past.last().After.Index }
+
+// KeptOf returns the last revision of a lineage that the log has: that of the comparison which followed it, or else Kept.
+func (m *Member) KeptOf(lineage uint64) uint64 {
+	return m.running().origin.Past.after(lineage).After.Index
+}
 
 // FoundedFor returns what the operator said of the store when founding it.
 func (m *Member) FoundedFor() Founding { return m.running().origin.Past.last().Founding }

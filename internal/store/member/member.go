@@ -11,6 +11,7 @@
 //
 // The exceptions are nodes that can prove their disks, by a mark in their machine's
 // memory (mark.go) or by the receipt that they left at a clean stop (receipt.go).
+// Any run ends once somebody shows that the store has gone on without it (witnesses.go).
 //
 // Its disk is evidence in the second case and saves copying in the first, but only
 // if all of it has been verified.
@@ -52,6 +53,8 @@ type Config struct {
 	// ID, if set, is the only store that the node may belong to. Otherwise its disk says which.
 	ID          storeid.ID
 	Credentials *credentials.Set
+	// Witnesses, if set, is what servers have told the process.
+	Witnesses *Witnesses
 	// OnStore, if set, is told which store the node belongs to, each time that it learns so from its disk or its peers.
 	OnStore func(storeid.ID)
 	// OnLog, if set, is given the node's log each time that it has been verified, before the node has joined.
@@ -251,10 +254,10 @@ func (m *Member) HasQuorum() bool {
 	return r != nil && r.HasQuorum()
 }
 
-// Leading reports whether this node leads.
+// Leading reports whether this node leads, and may serve.
 func (m *Member) Leading() bool {
 	r := m.running()
-	return r != nil && r.Status().Leader == r.id
+	return r != nil && r.Status().Leader == r.id && !m.Outdated()
 }
 
 // SetLoading says whether the node is unable to serve, were it to lead. No leader hands over to one that is.
@@ -323,7 +326,9 @@ func (m *Member) Close() {
 	m.closing.Do(func() {
 		m.stopWatching()
 		<-m.done
-		m.HandOver(context.Background())
+		if !errors.Is(m.ended, errOutdated) {
+			m.HandOver(context.Background())
+		}
 		// A node that has given up on its cluster must not be brought back to it.
 		m.retire(errors.Is(m.ended, context.Canceled) || errors.Is(m.ended, errMoved) || errors.Is(m.ended, errOwnPeers))
 		m.release()

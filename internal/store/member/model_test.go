@@ -37,7 +37,7 @@ func TestModel(t *testing.T) {
 		t.Skip("needs -member.model")
 	}
 	bounds := strings.Fields(*modelBounds)
-	for _, name := range []string{"rejoin", "lineage", "disks", "branches"} {
+	for _, name := range []string{"rejoin", "lineage", "disks", "branches", "witness"} {
 		model, err := os.ReadFile("testdata/" + name + ".pml")
 		must(t, err)
 		t.Run(name, func(t *testing.T) {
