@@ -135,6 +135,24 @@ func TestGatewaysRestartInTurnBehindAProxy(t *testing.T) {
 	behind(t, proxies, restartInTurn)
 }
 
+// LiveKit's clients carry their token in the URL.
+func TestALongURLPassesEachProxy(t *testing.T) {
+	t.Parallel()
+	padded := func(cfg *client.Config, _ *token.Claims) {
+		dial := cfg.Dial
+		cfg.Dial = func(ctx context.Context, url string) (client.Conn, error) {
+			return dial(ctx, url+"?access_token="+strings.Repeat("x", 40_000))
+		}
+	}
+	for _, p := range proxies {
+		t.Run(p.program, func(t *testing.T) {
+			c := startCallIn(t, cluster.Config{Gateways: 2, Workers: 1})
+			ada := c.join("ada", p.start(c), padded)
+			ada.must(ada.SetAttributes(map[string]string{"is": "here"}))
+		})
+	}
+}
+
 func TestGatewaysRestartInTurnBehindNginxWithItsDefaults(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "has no signalling")

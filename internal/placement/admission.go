@@ -42,10 +42,22 @@ type Filled struct {
 	Load, FleetLoad float64
 }
 
-// used returns the seats that are taken and the cost that has been measured, and the cost of the people whom no report covers yet.
-func (p *Placer) used() (used need, unmeasured float64) {
+// used is the burden of the serving workers.
+func (p *Placer) used() (used need, unmeasured float64) { return p.burdenOf((*worker).serving) }
+
+// burdenOf returns the seats and the measured cost that some workers would have to carry, and the cost of the people whom no report covers yet.
+// What another cell has on its own worker counts only if that worker is among them.
+func (p *Placer) burdenOf(chosen func(*worker) bool) (used need, unmeasured float64) {
+	return p.usedWithout(func(w *worker) bool { return w.borrowed() && !chosen(w) })
+}
+
+// usedWithout leaves out what other shards have on some workers.
+func (p *Placer) usedWithout(leftOut func(*worker) bool) (used need, unmeasured float64) {
 	for _, w := range p.workers {
 		used, unmeasured = used.plus(need{w.taken(), w.measured.cost}), unmeasured+w.now.cost-w.measured.cost
+		if leftOut(w) {
+			used = used.minus(w.forOthers())
+		}
 	}
 	return used, unmeasured
 }
@@ -130,21 +142,32 @@ func (p *Placer) fleetLoad() float64 {
 	return used.cost / max(p.reserve.afterLoss().cost, 1)
 }
 
+// workersNeededByAll is workersNeeded for the whole fleet, for as long as any worker has no cell, and then 0.
+// An autoscaler that follows it stops nobody in the middle of a change-over.
+func (p *Placer) workersNeededByAll() int {
+	if p.loans.cell == shardlist.EveryCell {
+		return p.workersNeeded(1)
+	}
+	shared := slices.IndexFunc(p.workers, func(w *worker) bool { return w.Alive() && w.Cell() == shardlist.EveryCell })
+	if shared < 0 {
+		return 0
+	}
+	return p.workersNeeded(p.workers[shared].Shards())
+}
+
 // workersNeeded is how many workers like the present ones would have the fleet at targetLoad. It does not depend on how many there are, but with none it is 0, for unknown.
-func (p *Placer) workersNeeded() int {
+// With cells it is for so many like this shard's.
+func (p *Placer) workersNeeded(cells int) int {
 	r := &p.reserve
 	if r.workers == 0 {
 		return 0
 	}
-	used, _ := p.used()
+	used, _ := p.usedWithout(func(*worker) bool { return p.loans.cell != shardlist.EveryCell }) // A cell grows for its own rooms, wherever they run.
 	for _, w := range p.workers {
 		used.seats += max(float64(w.participants+w.elsewhere)-w.capacity.seats, 0) // Meetings grow past their workers' seats.
-		if p.loans.cell != shardlist.EveryCell {                                   // A cell grows for its own rooms, wherever they run.
-			used = used.minus(w.forOthers())
-		}
 	}
 	worker := r.serving.times(1 / float64(r.workers))
-	busy, lost := used.of(worker)/targetLoad, max(r.loss.of(worker), 1)
+	busy, lost := float64(cells)*used.of(worker)/targetLoad, max(r.loss.of(worker), 1)
 	if r.ofZone {
 		lost *= busy / (float64(r.workers) - lost) // A zone grows with the fleet.
 	}

@@ -24,6 +24,8 @@ const (
 	spreadFill = 0.5
 	// Rooms come back once the cell's own workers have been enough for returnTimeout. By seats, that is under returnSeats.
 	returnTimeout, returnSeats = 30 * time.Second, 0.8
+	// returnLoad is how far other cells' rooms may then raise the load. It is just short of borrowing again.
+	returnLoad = 0.64
 	// relayTime is how long a returned worker is still watched, since it relays for the last rooms that left it.
 	relayTime = 2 * time.Second
 	// lateLender is the silence after which a lender may be failing with the borrower's own workers.
@@ -67,19 +69,48 @@ func (p *Placer) keepLoans() {
 	}
 	anyBorrowed := slices.ContainsFunc(p.workers, (*worker).borrowed)
 	p.loans.enough.Track(p.now, anyBorrowed && !stuck && p.ownAreEnough())
-	for _, w := range p.workers {
-		hasRooms := len(w.rooms) > 0 || w.bound.seats > 0
-		due := p.loans.enough.Holds() && !hasRooms || p.loans.enough.Lasted(p.now, returnTimeout)
-		if w.borrowed() && due && !w.returning { //mutant:return-loans
-			// It is no loss that the reserve should stand in for.
-			w.returning, w.served, p.reserve.recent = true, false, nil
+	if spare := p.spareLoans(); len(spare) > 0 { //mutant:return-loans
+		for _, w := range spare {
+			w.returning, w.served = true, false // It is no loss that the reserve should stand in for.
 		}
-		w.returning = w.returning && w.borrowed()
-		w.unused.Track(p.now, w.returning && !hasRooms && w.standsBy.seats == 0)
-	}
-	if p.reserve.recent == nil {
+		p.reserve.recent = nil
 		p.keepReserve()
 	}
+	for _, w := range p.workers {
+		w.returning = w.returning && w.borrowed()
+		w.unused.Track(p.now, w.returning && !w.hasRooms() && w.standsBy.seats == 0)
+	}
+}
+
+// spareLoans returns the borrowed workers that can begin to go back. While another cell has rooms on this one's workers, that
+// may be only one at a time. Its rooms then make space in that cell, which can return one in its turn.
+func (p *Placer) spareLoans() (due []*worker) {
+	if !p.loans.enough.Holds() {
+		return nil
+	}
+	lasted, limit := p.loans.enough.Lasted(p.now, returnTimeout), targetLoad
+	if lasted {
+		limit = returnLoad
+	}
+	for _, w := range p.workers {
+		if w.borrowed() && !w.returning && (lasted || !w.hasRooms()) {
+			due = append(due, w)
+		}
+	}
+	if len(due) == 0 || p.canDoWithout(due, limit) {
+		return due
+	}
+	leastUsed := []*worker{slices.MinFunc(due, func(a, b *worker) int { return cmp.Compare(a.participants, b.participants) })}
+	if p.canDoWithout(leastUsed, limit) {
+		return leastUsed
+	}
+	return nil
+}
+
+func (p *Placer) canDoWithout(loans []*worker, limit float64) bool {
+	rest := func(w *worker) bool { return p.sound(w) && !slices.Contains(loans, w) }
+	used, unmeasured := p.burdenOf(rest)
+	return p.wouldCarry(rest, used.plus(need{cost: unmeasured}), limit)
 }
 
 // sound reports whether the shard can count on a worker for more rooms.
@@ -95,26 +126,25 @@ func (p *Placer) lacksWorkers(limit float64) bool {
 	if len(p.rooms) == 0 || slices.ContainsFunc(p.workers, dialling) {
 		return false
 	}
-	used, _ := p.used()
+	used, _ := p.burdenOf(p.sound)
 	capacity, count := p.capacityOf(p.sound)
 	crowded := used.seats > capacity.seats || used.cost > limit*capacity.cost
 	return count < fewestWorkers || crowded || !p.hasSeats(&room{}) || p.loadForRooms() >= maxLoad-borrowAhead
 }
 
-// ownAreEnough reports whether the cell's own workers would carry all its rooms, and keep their reserve.
+// ownAreEnough reports whether the cell's own workers would do if no cell borrowed. One with no cell stays shared.
 func (p *Placer) ownAreEnough() bool {
-	own := func(w *worker) bool { return !w.borrowed() && p.sound(w) }
+	used, unmeasured := p.usedWithout(func(w *worker) bool { return w.Cell() != shardlist.EveryCell })
+	return p.wouldCarry(func(w *worker) bool { return !w.borrowed() && p.sound(w) }, used.plus(need{cost: unmeasured}), targetLoad)
+}
+
+// wouldCarry reports whether some workers alone, less their reserve, would stay within a load.
+func (p *Placer) wouldCarry(chosen func(*worker) bool, used need, limit float64) bool {
 	var alone reserve
-	alone.serving, alone.workers = p.capacityOf(own)
-	alone.planLoss(p.workers, own)
-	used, unmeasured := p.used()
-	for _, w := range p.workers {
-		if w.borrowed() {
-			used = used.minus(w.forOthers())
-		}
-	}
+	alone.serving, alone.workers = p.capacityOf(chosen)
+	alone.planLoss(p.workers, chosen)
 	capacity := alone.afterLoss()
-	return alone.workers >= fewestWorkers && used.seats <= returnSeats*capacity.seats && used.cost+unmeasured <= targetLoad*capacity.cost
+	return alone.workers >= fewestWorkers && used.seats <= returnSeats*capacity.seats && used.cost <= limit*capacity.cost
 }
 
 func (p *Placer) capacityOf(chosen func(*worker) bool) (capacity need, count int) {
@@ -162,7 +192,7 @@ func (p *Placer) bestLender(share float64) (best int) {
 			counts[o.Cell()]++
 		}
 	}
-	used, unmeasured := p.used()
+	used, unmeasured := p.burdenOf(p.sound)
 	used.cost += min(p.yetToShow(), unmeasured) // Rooms are refused by this too.
 	capacity, count := p.capacityOf(p.sound)
 	limit := max(spareFill, share*used.of(capacity))
@@ -191,6 +221,8 @@ func reportedFill(o *health.Observation) float64 {
 
 // borrowed reports whether one of the placer's workers belongs to another cell.
 func (w *worker) borrowed() bool { return w.OfOtherCell() }
+
+func (w *worker) hasRooms() bool { return len(w.rooms) > 0 || w.bound.seats > 0 }
 
 // returned reports whether the placer can forget a borrowed worker.
 func (w *worker) returned(now time.Time) bool { return w.unused.Lasted(now, relayTime) }

@@ -109,7 +109,7 @@ func (p *Placer) Measure(now time.Time, worker uint64, report *clusterpb.LoadRep
 	}
 }
 
-// measureByHeads stands in for a report that has not come, as at the start of a term or from a worker of the last release.
+// measureByHeads stands in for a report that has not come, as at the start of a term.
 func (p *Placer) measureByHeads(w *worker) {
 	load := share(w.Heartbeat.GetLoad())
 	each := load / float64(max(w.participants+w.elsewhere, 1))

@@ -312,6 +312,8 @@ type Census struct {
 	Sidelined int
 	// Needed is how many workers would carry the present calls, with the reserve and some room to grow.
 	Needed int
+	// NeededByAll is that for every shard, or 0 if all workers have cells.
+	NeededByAll int
 	// Load is that of the serving workers less their reserve.
 	Load                    float64
 	Unassigned, Quarantined int
@@ -321,7 +323,8 @@ type Census struct {
 
 // Census returns the current counts.
 func (p *Placer) Census() Census {
-	c := Census{Cell: p.loans.cell, Unassigned: len(p.unassigned), Quarantined: len(p.quarantine), Guarded: p.Health.Guarded(), Load: p.fleetLoad(), Needed: p.workersNeeded()}
+	c := Census{Cell: p.loans.cell, Unassigned: len(p.unassigned), Quarantined: len(p.quarantine), Guarded: p.Health.Guarded(), Load: p.fleetLoad()}
+	c.Needed, c.NeededByAll = p.workersNeeded(1), p.workersNeededByAll()
 	for _, w := range p.workers {
 		switch {
 		case w.Identity == nil: // A standby that this leader has not heard from.

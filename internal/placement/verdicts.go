@@ -43,13 +43,9 @@ var loadLimits = [...]float64{health.Barely: 1, health.Safely: fullLoad, health.
 
 // CanCarry also requires the seats.
 func (p capacity) CanCarry(headroom health.Headroom, sound func(*health.Worker) bool) bool {
-	var left need
-	for _, w := range p.workers {
-		if w.serving() && sound(w.Worker) {
-			left = left.plus(w.capacity)
-		}
-	}
-	used, _ := p.used()
+	counts := func(w *worker) bool { return w.serving() && sound(w.Worker) }
+	left, _ := p.capacityOf(counts)
+	used, _ := p.burdenOf(counts)
 	return left.seats > 0 && used.seats <= left.seats && used.cost <= loadLimits[headroom]*left.cost
 }
 

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/shardlist"
 )
 
 // mostLinks is a tenth of the 3,000 that 600,000 people may have.
@@ -149,15 +151,59 @@ func TestBorrowedWorkersAreReturnedByTheNextLeader(t *testing.T) {
 	f.Run(time.Second)
 	f.Require(s.RoomsAway() > 0, "schedule", "nothing was borrowed")
 	f.Verdict(t)
+	f.replaceWorkers(3)
+	f.Run(40 * time.Second)
+	borrowed := s.term.Placer.Census().Borrowed
+	f.Require(s.RoomsAway()+f.Orphans()+borrowed == 0, "cells", "%d rooms are still away, %d have no owner, and %d workers are borrowed", s.RoomsAway(), f.Orphans(), borrowed)
+	f.Verdict(t)
+}
+
+func (f *LargeFleet) replaceWorkers(cell shardlist.Cell) {
 	for range cellWorkers {
-		f.addModelWorker(3)
+		f.addModelWorker(cell)
 		for _, l := range f.workers[len(f.workers)-1].links {
 			l.sync()
 		}
 	}
-	f.Run(40 * time.Second)
-	borrowed := s.term.Placer.Census().Borrowed
-	f.Require(s.RoomsAway()+f.Orphans()+borrowed == 0, "cells", "%d rooms are still away, %d have no owner, and %d workers are borrowed", s.RoomsAway(), f.Orphans(), borrowed)
+}
+
+// requireAllHome gives a cell its 30 s, and then as long to the cell whose space it has taken. No shard may refuse joins meanwhile.
+func (f *LargeFleet) requireAllHome() {
+	for range 80 * time.Second / (100 * ms) {
+		f.Run(100 * ms)
+		for _, s := range f.Shards {
+			load := s.term.Placer.Census().Load
+			f.Require(load < 0.8, "cells", "shard %d refuses joins, at a load of %.2f", s.position, load)
+		}
+	}
+	for _, s := range f.Shards {
+		borrowed := s.term.Placer.Census().Borrowed
+		f.Require(s.RoomsAway()+borrowed == 0, "cells", "shard %d has %d rooms away, and borrows %d workers", s.position, s.RoomsAway(), borrowed)
+	}
+}
+
+func TestWorkersAreReturnedToLendersAtTheTargetLoad(t *testing.T) {
+	t.Parallel()
+	f := openCells(85)
+	f.silence(f.workersOf(2)...)
+	f.Run(3 * time.Second)
+	f.replaceWorkers(3)
+	f.Run(3 * time.Second)
+	f.requireAllHome()
+	f.Verdict(t)
+}
+
+// The first cell's rooms fill the second, which then borrows the first one's fresh workers.
+func TestCellsThatHaveBorrowedFromEachOtherBothStop(t *testing.T) {
+	t.Parallel()
+	f := NewCells(57, 2)
+	f.openRooms(2 * cellWorkers * roomsEach * 80 / 100)
+	f.silence(f.workersOf(0)...)
+	f.Run(3 * time.Second)
+	f.replaceWorkers(1)
+	f.Run(15 * time.Second)
+	f.Require(f.Shards[0].RoomsAway() > 0 && f.Shards[1].RoomsAway() > 0, "schedule", "the loans are not mutual")
+	f.requireAllHome()
 	f.Verdict(t)
 }
 

@@ -24,7 +24,7 @@ var (
 	suspicions  = counter("suspicions_total", "Times that a worker's observers lost its heartbeats. Most end with an answer to a probe.")
 
 	workers  = metrics.NewGaugeVec(prometheus.GaugeOpts{Name: "workers", Help: "Workers that the leader knows."}, []string{"state"})
-	needed   = metrics.NewGaugeVec(prometheus.GaugeOpts{Name: "workers_needed", Help: "How many workers the present calls need, with the reserve: those of a cell, if there are cells. It is the signal for an autoscaler."}, []string{"cell"})
+	needed   = metrics.NewGaugeVec(prometheus.GaugeOpts{Name: "workers_needed", Help: "How many workers the present calls need, with the reserve: for a cell, or with none for the whole fleet. It is the signal for an autoscaler."}, []string{"cell"})
 	verdicts = metrics.NewCounterVec(prometheus.CounterOpts{Name: "verdicts_total", Help: "Workers found failed or recovered."}, []string{"finding"})
 	claims   = metrics.NewCounterVec(prometheus.CounterOpts{Name: "claims_total", Help: "Rooms given to an owner."}, []string{"why"})
 
@@ -100,18 +100,17 @@ func evidence(v health.Verdict) string {
 	return "store_links"
 }
 
-// neededIn is the label of the one series that needed has.
-var neededIn atomic.Value
+// neededIn is the cell that needed has a series for, beside the one with no cell.
+var neededIn atomic.Uint32
 
 func recordNeed(c placement.Census) {
-	var cell string
+	if before := neededIn.Swap(uint32(c.Cell)); before != uint32(c.Cell) {
+		needed.DeleteLabelValues(strconv.Itoa(int(before)))
+	}
 	if c.Cell != shardlist.EveryCell {
-		cell = strconv.Itoa(int(c.Cell))
+		needed.WithLabelValues(strconv.Itoa(int(c.Cell))).Set(float64(c.Needed))
 	}
-	if before, _ := neededIn.Swap(cell).(string); before != cell {
-		needed.DeleteLabelValues(before)
-	}
-	needed.WithLabelValues(cell).Set(float64(c.Needed))
+	needed.WithLabelValues("").Set(float64(c.NeededByAll))
 }
 
 func recordCensus(c placement.Census) {

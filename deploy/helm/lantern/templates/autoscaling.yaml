@@ -16,7 +16,7 @@ spec:
       metadata:
         serverAddress: {{ quote .prometheus }}
         # Only a shard's leader gives more than 0. Without one there is no value, and nothing is scaled.
-        query: max(lantern_store_workers_needed{namespace="{{ required "autoscaling needs the namespace of each later cell's store" $group.namespace }}"} > 0)
+        query: max(lantern_store_workers_needed{namespace="{{ required "autoscaling needs the namespace of each later cell's store" $group.namespace }}",cell="{{ $group.cell }}"} > 0)
         ignoreNullValues: "false"
         threshold: "1"
   advanced:
