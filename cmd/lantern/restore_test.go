@@ -162,7 +162,7 @@ func TestTheStoreRestartsAndIsRestoredInTheMiddleOfAnUpgrade(t *testing.T) {
 			}
 			d.loseChanges("late")
 			d.restart(nodes...)
-			d.callGoesOn(2)
+			d.callGoesOn(1) // An owner of either build hands its rooms back.
 		})
 	}
 }
