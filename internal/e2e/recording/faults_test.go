@@ -114,7 +114,7 @@ func TestARecordingThatTheStorageHasAsFinishedIsStopped(t *testing.T) {
 	first, err := parts.Finish(t.Context(), place, first, "")
 	check(t, err)
 	m.addRecorder()
-	m.awaitState("finished", id)
+	await(t, "the recording to end by itself", func() bool { return m.get(id).State == "finished" })
 	r := m.get(id)
 	if len(r.Files) != len(first.Files) || len(r.Holes) == 0 || r.Stopped.AsTime().Sub(r.Holes[len(r.Holes)-1].To.AsTime()) > time.Millisecond {
 		t.Errorf("it was finished as %v, and is now %v", first, r)
