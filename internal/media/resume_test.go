@@ -2,6 +2,7 @@ package media_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"testing"
@@ -34,6 +35,8 @@ type presenter struct {
 	lost        bool
 	deafToNacks int
 	nacks       int
+	// pausing has it send no sound, as under discontinuous transmission.
+	pausing bool
 }
 
 func (s *studio) present(changes ...func(*signalpb.Transport)) *presenter {
@@ -87,8 +90,10 @@ func (p *presenter) run(length time.Duration) {
 		p.wait(10 * ms)
 	}
 	for end := p.now + length; p.now < end; {
-		sound := p.voice.sound(p.ticks(48)+12345, loud)
-		p.sounds[uint16(p.voice.index)], p.outbox = sound, append(p.outbox, sound)
+		if !p.pausing {
+			sound := p.voice.sound(p.ticks(48)+12345, loud)
+			p.sounds[uint16(p.voice.index)], p.outbox = sound, append(p.outbox, sound)
+		}
 		if p.timestamp != 0 {
 			p.film(false)
 		}
@@ -228,6 +233,50 @@ func TestSoundThatWouldBeHeardASecondLateIsNotRetransmitted(t *testing.T) {
 	p.run(200 * ms)
 	if late := time.Duration(int64(live-sourceOf(viewer.from(p.voice)[heard]))) * 20 * ms; late > 800*ms || late < 700*ms {
 		t.Errorf("the sound resumed %v late", late)
+	}
+}
+
+// The log has not heard of her pause, so it predicts a higher index than her word has.
+func TestAWordThatFollowsAPauseIsRetransmittedFromItsStart(t *testing.T) {
+	for pause := 100 * ms; pause <= 400*ms; pause += 100 * ms {
+		p, viewer := audience(t, resumes)
+		p.storeDown, p.pausing = true, true
+		p.run(pause)
+		p.pausing = false
+		p.outlive(240 * ms)
+		p.storeDown = false
+		p.run(300 * ms)
+		got := viewer.from(p.voice)
+		if missing, _ := tally(got); missing > 0 {
+			t.Errorf("after a pause of %v, %d packets are missing", pause, missing)
+		}
+		if word := got[len(got)-25:]; !slices.IsSortedFunc(word, func(a, b *rtp.Packet) int { return cmp.Compare(sourceOf(a), sourceOf(b)) }) {
+			t.Errorf("after a pause of %v, the word comes out of order", pause)
+		}
+	}
+}
+
+// She hears of the successor only seconds later, and has ended her sentence by then.
+func TestAnAnswerThatComesSecondsLateIsNotPlayed(t *testing.T) {
+	p, viewer := audience(t, resumes)
+	heard := len(viewer.from(p.voice))
+	p.outlive(200 * ms)
+	p.lost = true
+	p.run(200 * ms)
+	p.pausing = true
+	p.run(2500 * ms)
+	p.lost = false
+	for back := range uint16(20) {
+		p.send(p.sounds[uint16(p.voice.index)-19+back])
+	}
+	p.run(100 * ms)
+	if old := len(viewer.from(p.voice)) - heard; old > 0 {
+		t.Errorf("%d packets were played", old)
+	}
+	p.pausing = false
+	p.run(200 * ms)
+	if live := len(viewer.from(p.voice)) - heard; live != 10 {
+		t.Errorf("%d packets of her next 10 were played", live)
 	}
 }
 

@@ -92,6 +92,9 @@ func (u *uplink) replayed(in *inbound, header *rtp.Header, index uint64, payload
 		// over an error in the prediction would freeze every viewer until the next.
 		fence = u.member.room.started - maxLate
 	}
+	if due > fence && in.answersTooLate(index, header.Timestamp, now) {
+		return true
+	}
 	in.unproven = due <= fence
 	if in.unproven {
 		in.refuse(header.Timestamp, now)

@@ -68,6 +68,8 @@ type retransmission struct {
 	// held is live sound that waits, until heldUntil, for what was said before it.
 	held      []Packet
 	heldUntil time.Duration
+	// firstFrom is where the request began before reachBack extended it, or 0. What it has brought waits like live sound.
+	firstFrom uint64
 }
 
 // retransmissionRequester sends a member's requests.
@@ -272,14 +274,43 @@ func (l *layer) hold(in *inbound, p *Packet, now time.Duration) bool {
 	}
 	if f.began == 0 {
 		f.began, f.heldUntil = now, now+m.roundTrip+holdTimeout
+		in.reachBack(p, now)
 	}
-	if now >= f.heldUntil || p.Index <= max(l.next, indexBase+max(in.logged.index+1, f.from)) || l.wentElsewhere(p, now) {
+	isNext := p.Index <= max(l.next, indexBase+max(in.logged.index+1, f.from))
+	awaited := l.wentElsewhere(p, now) && (f.firstFrom == 0 || p.Index < indexBase+f.firstFrom)
+	if now >= f.heldUntil || isNext || awaited {
 		return false
 	}
-	f.held, m.retransmissionRequester.holds = append(f.held, *p), true
-	f.held[len(f.held)-1].Payload = slices.Clone(p.Payload)
+	kept := *p
+	kept.Payload = slices.Clone(p.Payload)
+	place, _ := slices.BinarySearchFunc(f.held, p.Index, func(held Packet, index uint64) int { return cmp.Compare(held.Index, index) })
+	f.held, m.retransmissionRequester.holds = slices.Insert(f.held, place, kept), true
 	m.wake(f.heldUntil)
 	return true
+}
+
+// reachBack takes a stream's first packet of sound, and asks for more if that shows the request to have begun too late.
+// The log predicts an index from the time, and so goes too far if the microphone has paused since it was logged.
+func (in *inbound) reachBack(first *Packet, now time.Duration) {
+	f, at := &in.retransmission, first.Index-indexBase
+	if in.opening.duration == 0 { // It was asked for from its logged index on.
+		return
+	}
+	due := now - in.lateBy(first.Timestamp, now)
+	missed := uint64(max(due-f.since, 0) / audioLength(in.opening.duration))
+	from, to := max(at-min(missed, at), in.logged.index+1), min(f.from, at)
+	if from >= to {
+		return
+	}
+	f.from, f.firstFrom = from, to
+	out := &in.layer.track.publisher.out
+	out.sendControl(feedback.AppendNackRange(out.path.Buffer(), 0, in.ssrc, uint16(from), int(to-from)))
+}
+
+// answersTooLate reports that a packet of sound is one that was asked for, and is too old to be played.
+func (in *inbound) answersTooLate(index uint64, timestamp uint32, now time.Duration) bool {
+	t, late := in.layer.track, in.lateBy(timestamp, now)
+	return t.audio() && index < in.retransmission.to && late > maxSoundAge && now-late < t.room.started+eagerSpan
 }
 
 // release passes on the held packets, once they are next or have waited long enough.
