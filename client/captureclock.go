@@ -38,6 +38,9 @@ func (c *captureClock) captured(p *Packet, rate int, now time.Duration) time.Tim
 		// A slot gives up its skew in a talker's pause, which its timestamps then show as shorter than it was.
 		if uint32(step) > c.lastStep && now-c.lastAt >= audioPause {
 			c.timestamp -= uint32(max(min(int32(ticks(now-c.lastAt))-step, skew), 0))
+			// It makes up a lag there too, which would put this frame in the future.
+			ahead := int32(p.Timestamp - c.timestamp - ticks(now-c.reported))
+			c.timestamp += uint32(max(min(ahead, -skew), 0))
 		}
 		c.last, c.lastStep, c.lastAt = p.Timestamp, uint32(step), now
 	}

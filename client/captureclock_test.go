@@ -72,3 +72,18 @@ func TestASlotIsReportedOnBeforeItsFirstPacket(t *testing.T) {
 		}
 	}, func(cfg *Config) { cfg.Trace.Reported = func(r SenderReport) { got = r } })
 }
+
+// A slot falls behind the room's clock while a sender's own stands still, and makes that up at its next long pause.
+func TestSpeechAfterAPauseIsNotDatedByTheLagThatASlotHasMadeUp(t *testing.T) {
+	const lag, pause = time.Second, 6 * time.Second
+	roomTime := time.Duration(time.Now().Unix()) * time.Second
+	frame := func(at time.Duration) *Packet {
+		return &Packet{Origin: Origin{Track: 1}, Timestamp: uint32(at.Milliseconds() * 48)}
+	}
+	var clock captureClock
+	clock.captured(frame(roomTime-lag), 48000, 0)
+	clock.report(frame(roomTime-lag).Timestamp, roomTime, 0)
+	if off := clock.captured(frame(roomTime+pause), 48000, pause).Sub(time.Unix(0, int64(roomTime+pause))); off != 0 {
+		t.Errorf("her first frame is %v off", off)
+	}
+}

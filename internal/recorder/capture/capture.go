@@ -83,6 +83,7 @@ type capture struct {
 	tracks       map[uint32]Track
 	video, audio slots
 	flows        flows
+	dates        dates
 	encrypted    bool
 	// These two are for the Director.
 	roster *signalpb.Roster
@@ -95,6 +96,7 @@ type capture struct {
 func Run(ctx context.Context, cfg Config) error {
 	c := &capture{Config: cfg, changed: make(chan struct{}, 1), video: slots{each: room.MaxVideoSlots}, audio: slots{each: room.MaxAudioSlots}, elsewhere: map[uint32]bool{}}
 	c.flows.missing = map[uint32]time.Time{}
+	c.dates = newDates(cfg.Sink)
 	c.ctx, c.fail = context.WithCancelCause(ctx)
 	defer c.leave()
 	c.mu.Lock()
@@ -126,6 +128,7 @@ func Run(ctx context.Context, cfg Config) error {
 func (c *capture) leave() {
 	c.mu.Lock()
 	connections := c.connections
+	c.dates.flush()
 	c.mu.Unlock() // Any frame that was being handed on is through.
 	for _, conn := range connections {
 		conn.Leave()
@@ -143,6 +146,7 @@ func (c *capture) tick() error {
 		}
 		held = append(held, conn.paused...)
 	}
+	c.dates.tick(c.tracks, c.Clock())
 	heard := c.connections[0].heard
 	if heard.IsZero() || !c.subscribed.Load() {
 		return nil
@@ -188,5 +192,5 @@ func (c *capture) frame(from *connection, f *client.Frame) {
 		c.elsewhere[f.Track] = true
 	}
 	c.flows.frame(f.Track, c.Clock())
-	c.Sink.Frame(track, f)
+	c.dates.frame(track, f, c.Clock())
 }

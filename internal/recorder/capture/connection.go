@@ -48,7 +48,7 @@ func (c *capture) connect() error {
 		OnPacket:     func(p *client.Packet) { c.packet(conn, p) },
 		OnFrame:      func(f *client.Frame) { c.frame(conn, f) },
 		OnMediaState: func(err error) { conn.keyed.CompareAndSwap(false, err == nil) },
-		Trace:        client.Trace{Reported: func(r client.SenderReport) { c.report(conn, r) }},
+		Trace:        client.Trace{Reported: func(r client.SenderReport) { c.report(conn, r) }, Padding: conn.pad},
 		OnClose:      c.fail,
 		OnWaiting:    conn.waiting.Store,
 		OnPaused: func(tracks []uint32) {
@@ -74,6 +74,11 @@ func (c *capture) connect() error {
 	c.connections = append(c.connections, conn)
 	go func() { _ = conn.Join(c.ctx) }() // OnClose brings any error.
 	return nil
+}
+
+func (conn *connection) pad(p client.Packet) {
+	conn.highest.pad(&p)
+	conn.tails.pad(&p)
 }
 
 // check brings heard up to date, unless the worker has been out of reach for too long.

@@ -30,18 +30,35 @@ type stream struct {
 	epoch uint64
 }
 
-// highest has the highest index of each of a connection's streams.
-type highest map[stream]uint64
+// highest has how far each of a connection's streams has come.
+type highest map[stream]progress
+
+type progress struct {
+	// index is the highest with media, and padding counts the packets without any that have come above it.
+	index   uint64
+	padding int
+}
 
 // lost returns how many packets one has overtaken, or -1 if it fills a gap.
 func (h highest) lost(p *client.Packet) int {
 	from := stream{p.SSRC, p.Epoch}
 	before, begun := h[from]
-	h[from] = max(before, p.Index)
+	if begun && p.Index <= before.index {
+		return -1
+	}
+	h[from] = progress{index: p.Index}
 	if !begun {
 		return 0
 	}
-	return max(int(int64(p.Index-before))-1, -1)
+	return max(int(p.Index-before.index)-1-before.padding, 0)
+}
+
+// pad takes a packet with no media, whose index is therefore no loss.
+func (h highest) pad(p *client.Packet) {
+	from := stream{p.SSRC, p.Epoch}
+	if before, begun := h[from]; begun && p.Index > before.index {
+		h[from] = progress{before.index, before.padding + 1}
+	}
 }
 
 // tails notices, by the worker's reports, that a connection's slots have lost their last packets. No later index shows that.
@@ -83,6 +100,13 @@ func (all tails) packet(p *client.Packet) (track uint32) {
 	}
 	*t = tail{track: p.Track, reported: t.reported}
 	return track
+}
+
+// pad takes a packet with no media, which the next report counts too.
+func (all tails) pad(p *client.Packet) {
+	if t := all[p.SSRC]; t != nil {
+		t.quiet = false
+	}
 }
 
 func (all *flows) lose(track uint32, packets int, now time.Time) {

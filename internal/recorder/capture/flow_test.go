@@ -84,3 +84,22 @@ func TestATrackOfWhichNoPacketEverComesIsAHole(t *testing.T) {
 		}
 	}
 }
+
+// A sender probes its link with padding when it goes on after a pause.
+func TestPaddingIsNoLoss(t *testing.T) {
+	conn := &connection{highest: highest{}, tails: tails{}}
+	packet := func(index uint64) *client.Packet {
+		return &client.Packet{Origin: client.Origin{SSRC: 1, Track: 7}, Index: index}
+	}
+	conn.highest.lost(packet(1))
+	conn.tails.packet(packet(1))
+	conn.tails.report(client.SenderReport{SSRC: 1, Packets: 1}, 0)
+	conn.pad(*packet(2))
+	conn.pad(*packet(3))
+	if track := conn.tails.report(client.SenderReport{SSRC: 1, Packets: 3}, 0); track != 0 {
+		t.Error("the report shows a loss")
+	}
+	if got := [...]int{conn.highest.lost(packet(4)), conn.highest.lost(packet(6))}; got != [...]int{0, 1} {
+		t.Errorf("the next packets have overtaken %v", got)
+	}
+}
