@@ -24,3 +24,17 @@ During an upgrade, a pass from an old worker has no invitation, and opened no lo
 Somebody who must turn back to a room that has filled up loses her call. If two rooms move one identity to the same room at once, only the device that was asked for last gets in, and the other turns back.
 
 What goes with her, and how long a pass lasts, are in [copy-and-never-merge.md](copy-and-never-merge.md). `invitations_test.go` in `seeded` has the tests.
+
+## An invitation binds
+
+An arrival was judged a second time, by other rules than its invitation. By then she had left her call, so every difference could end it ([4050](bugs/4050-a-busy-fleet-refused-those-it-had-invited.md), [4051](bugs/4051-a-class-did-not-fit-its-own-room.md), [4052](bugs/4052-seats-went-by-other-rules.md)).
+
+| Choice | Why |
+| --- | --- |
+| The question carries the transfer token that she would arrive with | The other room then runs the join's own code. Her size and override alone would not show whether her attributes fit beside those that this room has set |
+| A question has at most about 1 MiB | A large class's tokens take 12 MB, and a question is repeated every 250 ms. A move whose later question gets no answer is refused whole |
+| The invitation stores her whole size, and the room derives what it must keep free | Her join replaces her last session and her kept token. If that token lapses first, what is kept free rises with it |
+| A full fleet still refuses the move | The manual says so, and her new worker does gain load. She stays in her call |
+
+**Limits.** Placement does not see invitations, so several moves at once can each be let onto one worker. If she has grown by over 1 KiB between the question and her departure, her space is judged again.
+A room of version 6 reserves no bytes, and so judges space again too.

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"errors"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -18,7 +17,7 @@ var transferTokenContext = []byte("\x00pass")
 
 // TransferToken implements session.Host.
 func (r *localRoom) TransferToken(transferToken *logpb.TransferToken) []byte {
-	transferToken.From, transferToken.ExpiresUs = r.name, time.Now().Add(joining.TransferTokenLifetime).UnixMicro()
+	transferToken.From = r.name
 	return r.g.credentials.Seal(session.Encode(transferToken), transferTokenContext)
 }
 
@@ -37,11 +36,7 @@ func (g *gateway) byTransferToken(m *signalpb.Join) (*permit, error) {
 		claims, err := g.verify(m.GetToken())
 		hasToken = err == nil && claims.Identity == transferToken.Participant.GetIdentity()
 	}
-	// The rooms' logs decide how long a transfer token lasts, unless it is of version 5.
-	p := &permit{expired: transferToken.UntilUs == 0 && !hasToken && time.Now().UnixMicro() >= transferToken.ExpiresUs}
-	if p.expired && !m.GetRetry() {
-		return nil, errors.New("the pass that came with the move has expired")
-	}
+	p := &permit{} // The rooms' logs decide how long a transfer token lasts.
 	if m.GetTurnBack() || transferToken.To == "" {
 		transferToken.To = transferToken.From
 	}

@@ -8,13 +8,12 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
-	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
 )
 
-func TestAnExpiredTransferTokenOnlyContinuesASessionWithItsHoldersToken(t *testing.T) {
+func TestATransferTokenLeadsToItsRoomOrBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := gatewayWithKeys(t)
 		transferToken := (&localRoom{g: g, name: "a"}).TransferToken(&logpb.TransferToken{To: "b", Participant: &signalpb.Participant{Identity: "ada"}})
@@ -28,7 +27,6 @@ func TestAnExpiredTransferTokenOnlyContinuesASessionWithItsHoldersToken(t *testi
 		leadsTo("turning back", "a", &signalpb.Join{Pass: transferToken, TurnBack: true})
 		leadsTo("a pass that was cut short", "", &signalpb.Join{Pass: transferToken[:len(transferToken)-1]})
 
-		time.Sleep(joining.TransferTokenLifetime)
 		tokenOf := func(identity string) string {
 			signed, _ := token.Sign(g.tokenKeys()[0], token.Claims{Room: "a", Identity: identity, Expires: time.Now().Add(time.Minute)})
 			return signed
@@ -36,9 +34,6 @@ func TestAnExpiredTransferTokenOnlyContinuesASessionWithItsHoldersToken(t *testi
 		session := &signalpb.PreviousStay{Life: 1, Participant: 1}
 		leadsTo("a rejoin", "b", &signalpb.Join{Pass: transferToken, Previous: session, Token: tokenOf("ada")})
 		leadsTo("a rejoin once the pass's key has gone", "a", &signalpb.Join{Pass: transferToken[1:], Previous: session, Token: tokenOf("ada")})
-		leadsTo("no token", "", &signalpb.Join{Pass: transferToken, Previous: session})
-		leadsTo("another's token", "", &signalpb.Join{Pass: transferToken, Previous: session, Token: tokenOf("bob")})
-		leadsTo("no stay", "", &signalpb.Join{Pass: transferToken, Token: tokenOf("ada")})
 	})
 }
 
@@ -48,9 +43,11 @@ func TestNoGatewaysClockJudgesATransferTokenThatItsLogsDo(t *testing.T) {
 		transferToken := (&localRoom{g: g, name: "a"}).TransferToken(&logpb.TransferToken{To: "b", UntilUs: 1, Participant: &signalpb.Participant{Identity: "ada"}})
 		time.Sleep(time.Hour) // That stands for the next gateway's clock.
 		signed, _ := token.Sign(g.tokenKeys()[0], token.Claims{Room: "a", Identity: "ada", Expires: time.Now().Add(time.Minute)})
+		anothers, _ := token.Sign(g.tokenKeys()[0], token.Claims{Room: "a", Identity: "bob", Expires: time.Now().Add(time.Minute)})
 		session := &signalpb.PreviousStay{Life: 1, Participant: 1}
 		for join, hasToken := range map[*signalpb.Join]bool{
 			{Pass: transferToken}: false, {Pass: transferToken, Token: signed}: false, {Pass: transferToken, Previous: session}: false, {Pass: transferToken, Previous: session, Token: signed}: true,
+			{Pass: transferToken, Previous: session, Token: anothers}: false,
 		} {
 			if p, err := g.byTransferToken(join); err != nil || p.expired || p.admission.HasToken != hasToken {
 				t.Errorf("%v gives %+v, %v", join, p, err)

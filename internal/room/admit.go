@@ -19,7 +19,7 @@ func (s *State) Holder(secret []byte) uint32 { return s.bySecret[string(joining.
 func (s *State) Admit(secret []byte, admission *clusterpb.Admission, now time.Duration) ([]*logpb.Entry, *signalpb.Error) {
 	entries, refusal := s.entriesOfJoin(secret, admission, now)
 	for _, entry := range entries {
-		if refusal == nil {
+		if refusal == nil && !s.hasReserved(entry, admission.TransferToken) {
 			refusal = s.checkSpace(entry)
 		}
 	}
@@ -65,7 +65,7 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 	if refusal != nil {
 		return nil, refusal
 	}
-	if wait, refusal := s.Screen(secret, admission, grants, s.opensDoor(admission.TransferToken, now) && !e.record.Removed); refusal != nil {
+	if wait, refusal := s.Screen(secret, admission, grants, s.OpensDoor(admission.TransferToken) && !e.record.Removed); refusal != nil {
 		return nil, refusal
 	} else if wait {
 		return s.EnterWaitingRoom(secret, admission, grants)
@@ -73,7 +73,7 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 	var entries []*logpb.Entry
 	if earlier := s.byIdentity[identity]; earlier != 0 {
 		entries = append(entries, s.Dismiss(earlier, signalpb.Leave_REASON_REPLACED))
-	} else if len(s.members)+s.SeatsHeld(identity) >= MaxParticipants {
+	} else if len(s.members)+s.PlacesHeld(identity) >= MaxParticipants {
 		return nil, joining.RoomFull(MaxParticipants)
 	}
 	credentials := &logpb.Credentials{
@@ -84,9 +84,9 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 		SignedKeys: e.signedKeys, EditableAttributes: admission.EditableAttributes, DelayUs: admission.DelayUs, TransferToken: e.transferToken,
 	}
 	who.Id, who.Grants = s.lastID+1, cmp.Or(grants, &signalpb.Grants{})
-	who.Attributes = e.attributes(credentials, admission.TransferToken)
-	if err := CheckAttributes(who.Attributes); err != nil {
-		return nil, refuse(signalpb.Error_CODE_LIMIT, "with those that the admin API set, %v", err)
+	who.Attributes, refusal = e.checkedAttributes(credentials, admission.TransferToken)
+	if refusal != nil {
+		return nil, refusal
 	}
 	joined := &logpb.Entry{
 		Event:       &signalpb.Event{Actor: who.Id, Kind: &signalpb.Event_Joined{Joined: who}},

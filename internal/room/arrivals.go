@@ -70,8 +70,8 @@ func byTransferToken(admission *clusterpb.Admission, last *logpb.DepartedPartici
 	return e, nil
 }
 
-// attributes returns those that she joins with. Pass is nil for a token.
-func (e entrant) attributes(token *logpb.Credentials, transferToken *logpb.TransferToken) map[string]string {
+// checkedAttributes returns those that she joins with. The transfer token may be nil.
+func (e entrant) checkedAttributes(token *logpb.Credentials, transferToken *logpb.TransferToken) (map[string]string, *signalpb.Error) {
 	_, imposed := carriedAttributeOverrides(e.record, token, e.who.Attributes)
 	if transferToken != nil && e.rejoinedAs == nil {
 		// The transfer token's attributes allow for its own attribute overrides. She may have set a key again that one had deleted.
@@ -81,7 +81,11 @@ func (e entrant) attributes(token *logpb.Credentials, transferToken *logpb.Trans
 		})
 	}
 	// An empty value only reserves its key, so the merge drops it.
-	return merged(e.who.Attributes, imposed)
+	attributes := merged(e.who.Attributes, imposed)
+	if err := CheckAttributes(attributes); err != nil {
+		return nil, refuse(signalpb.Error_CODE_LIMIT, "with those that the admin API set, %v", err)
+	}
+	return attributes, nil
 }
 
 // arrivalAttributeOverrides returns those of a transfer token, and the room's own on any other keys. Or a reload in another room would shed them.

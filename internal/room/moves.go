@@ -3,13 +3,11 @@ package room
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/lanternwork/lantern/internal/names"
 	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/internal/room/recording"
 	"github.com/lanternwork/lantern/internal/version"
-	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -53,6 +51,8 @@ func (d decision) move(move *signalpb.Move) *signalpb.Error {
 			result.Absent++
 		}
 	}
+	// The other room gives its seats in this order.
+	slices.SortFunc(chosen, func(a, b *logpb.Member) int { return cmp.Compare(a.Participant.Id, b.Participant.Id) })
 	for _, m := range chosen {
 		if follows(m) { //mutant:move-followers
 			moving.Participants = append(moving.Participants, m.Participant.Id)
@@ -142,40 +142,4 @@ func (s *State) transferTokenOf(m *logpb.Member, to string, nowUs int64) *logpb.
 		transferToken.Invited, transferToken.UntilUs = to != "", nowUs+joining.MoveLifetime.Microseconds()
 	}
 	return transferToken
-}
-
-// opensDoor is OpensDoor, but also takes a transfer token of version 5, which has no invitation. It is surely for this meeting if none has ended in its life.
-func (s *State) opensDoor(transferToken *logpb.TransferToken, now time.Duration) bool {
-	uninvited := transferToken != nil && !transferToken.Invited && !joining.LeadsBack(transferToken)
-	endedLately := s.history().Ended.GetTimeUs() > max(now-joining.MoveLifetime, 0).Microseconds()
-	return s.OpensDoor(transferToken) || uninvited && !endedLately
-}
-
-// TakeMovers decides another room's question. The entry is nil if it changes nothing.
-func (s *State) TakeMovers(question *clusterpb.Invite, now time.Duration) (*logpb.Entry, *clusterpb.Invited) {
-	if s.Version() < version.Invitations {
-		return nil, RefuseMovers(question, UpgradeUnderWay())
-	}
-	entry, answer := s.Invite(question, now)
-	if entry == nil {
-		return nil, answer
-	}
-	if refusal := s.checkSpace(entry); refusal != nil {
-		return nil, RefuseMovers(question, refusal)
-	}
-	return entry, answer
-}
-
-// RefuseMovers returns the answer that refuses all the people of a question.
-func RefuseMovers(question *clusterpb.Invite, why *signalpb.Error) *clusterpb.Invited {
-	answer := &clusterpb.Invited{AskedUs: question.AskedUs, Refusal: why}
-	for _, mover := range question.People {
-		answer.Refused = append(answer.Refused, mover.Participant)
-	}
-	return answer
-}
-
-// UpgradeUnderWay refuses a move while either room may have an owner that knows no invitations.
-func UpgradeUnderWay() *signalpb.Error {
-	return retryLater(refuse(signalpb.Error_CODE_UNAVAILABLE, "nobody can be moved to another room until the cluster's upgrade is finished"))
 }

@@ -23,8 +23,8 @@ type crowd struct {
 	records []*logpb.Record
 }
 
-func newCrowd(seed uint64, version uint32) *crowd {
-	c := &crowd{State: replay(nil), random: rand.New(rand.NewPCG(seed, 0)), now: time.Hour}
+func newCrowd(version uint32) *crowd {
+	c := &crowd{State: replay(nil), random: rand.New(rand.NewPCG(1, 0)), now: time.Hour}
 	c.claim(&logpb.Claim{Epoch: 1})
 	c.add(Open(version))
 	return c
@@ -65,7 +65,7 @@ func (c *crowd) about(identity, change string) {
 
 func (c *crowd) invite(identity string) {
 	people := []*clusterpb.Invite_Mover{{Participant: uint32(c.Position()), Identity: identity}}
-	entry, _ := c.TakeMovers(&clusterpb.Invite{From: "other", People: people}, c.now)
+	entry, _ := c.TakeMovers(&clusterpb.Invite{From: "other", People: people}, noOverload, c.now)
 	c.add(entry)
 }
 
@@ -99,7 +99,7 @@ func (c *crowd) step() {
 }
 
 func TestASnapshotKeepsEveryPartOfEachIdentitysRecord(t *testing.T) {
-	c, restored := newCrowd(1, Version), replay(nil)
+	c, restored := newCrowd(Version), replay(nil)
 	for range 20 {
 		for range 1000 {
 			c.step()
@@ -124,7 +124,7 @@ func TestASnapshotKeepsEveryPartOfEachIdentitysRecord(t *testing.T) {
 }
 
 func TestEvictionIsBoundedAndSparesDecisions(t *testing.T) {
-	c := newCrowd(1, Version)
+	c := newCrowd(Version)
 	for _, identity := range []string{"muted", "removed", "plain"} {
 		c.arrive(identity, &signalpb.Grants{Publish: true})
 	}
@@ -153,7 +153,7 @@ func TestEvictionIsBoundedAndSparesDecisions(t *testing.T) {
 }
 
 func TestAnIdentityHoldsOneSeatForAsLongAsAnyReasonLasts(t *testing.T) {
-	c := newCrowd(1, Version)
+	c := newCrowd(Version)
 	c.invite("ada")
 	c.arrive("ada", &signalpb.Grants{Wait: true})
 	c.about("", `admit{identity:"ada"}`)

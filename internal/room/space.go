@@ -16,7 +16,7 @@ import (
 
 const (
 	// MaxState is the size of snapshot at which a room takes no more people, attributes or tracks.
-	MaxState = 20 << 20
+	MaxState = joining.MaxState
 	// maxDecided is how much of that the decisions about people may take, so that those who have left cannot
 	// fill the room. Changes of grants have a reserve beyond it, so that nobody is safe from a demotion.
 	maxDecided, grantsReserve = MaxState / 2, 2 << 20
@@ -101,12 +101,20 @@ func (s *State) fit(entry *logpb.Entry) *logpb.Entry {
 	return entry
 }
 
+// space returns only the zero value without a source.
+func (s *State) space() Space {
+	if s.measure == nil {
+		return Space{Refused: func(*signalpb.Error) {}}
+	}
+	return s.measure()
+}
+
+// free is how many bytes of the state are neither taken nor held for somebody who is invited. It may be negative.
+func (s *State) free(space Space) int { return MaxState - space.Size - s.ReservedSize() }
+
 // checkSpace returns the reason why an entry does not fit in the room or in the store, or nil if it does.
 func (s *State) checkSpace(entry *logpb.Entry) *signalpb.Error {
-	if s.measure == nil {
-		return s.checkAgainst(Space{}, entry)
-	}
-	space := s.measure()
+	space := s.space()
 	refusal := s.checkAgainst(space, entry)
 	if refusal != nil {
 		space.Refused(refusal)
@@ -130,8 +138,8 @@ func (s *State) checkAgainst(space Space, entry *logpb.Entry) *signalpb.Error {
 	// This comes before any final refusal, which its key would have to keep.
 	case entry.Digest != 0 && !s.hasRoomForKey(ends, space.Now):
 		return retryLater(refuse(limit, "the room is at its limit of idempotency keys, which lapse 10 minutes after their meeting's end"))
-	case grows && space.Size >= MaxState:
-		return refuse(limit, "the room's participants, attributes and tracks are at their limit of %d MiB", MaxState>>20)
+	case grows && s.free(space) <= 0:
+		return joining.StateFull()
 	case s.decidedSize+s.DepartedSize() >= mostDecided && s.addsDecisions(entry):
 		return refuse(limit, "the changed grants and attributes of those who are or were in the meeting are at their limit of %d MiB", mostDecided>>20)
 	case barred != "" && !s.CanRemove(barred):

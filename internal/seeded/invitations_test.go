@@ -4,6 +4,7 @@ package seeded
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -144,23 +145,6 @@ func TestADeviceThatMissedAMoveGivesWayToAHiddenSessionOfAnEndedMeeting(t *testi
 	})
 }
 
-func TestATransferTokenOfTheLastReleaseOpensALockDuringTheUpgrade(t *testing.T) {
-	atDesk(t, func(a *desk) {
-		a.foundAtPreviousVersion()
-		b := a.next("b")
-		lock := func() { b.withOneFreeSeat().admin(`policy{locked:true}`) }
-		oldTransferToken := func(identity string) *clusterpb.Admission {
-			return b.byTransferToken(&logpb.TransferToken{Participant: &signalpb.Participant{Identity: identity}, Decided: &logpb.DepartedParticipant{}, MovedUs: a.w.clock().UnixMicro()}, a)
-		}
-		lock()
-		ada, bob := oldTransferToken("ada"), oldTransferToken("bob")
-		expect(t, "a pass", b.join(ada).closed, nil)
-		b.admin(`end{}`)
-		lock()
-		expect(t, "one from before this meeting", b.join(bob).closed.GetCode(), forbidden)
-	})
-}
-
 // The fourth release saved a room without a timeline.
 func TestAMovePassesALockThatHasNoDate(t *testing.T) {
 	atDesk(t, func(a *desk) {
@@ -179,5 +163,80 @@ func TestAMovePassesALockThatHasNoDate(t *testing.T) {
 		a.w.Run(time.Minute)
 		expect(t, "a latecomer", b.join(b.byTransferToken(bob.moved, a)).closed, nil)
 		expect(t, "a stranger", b.join(b.admission("cy")).closed.GetCode(), forbidden)
+	})
+}
+
+// overloads make a room's worker refuse newcomers, or the start of a meeting.
+var overloads = map[string]func(*desk){
+	"a full worker": func(d *desk) { d.owner().LimitJoins(&clusterpb.Full{ValidMs: 60_000}) },
+	"a crowded fleet": func(d *desk) {
+		d.owner().FromStore(0, &clusterpb.FromStore{Kind: &clusterpb.FromStore_Standing{Standing: &clusterpb.Standing{Crowded: true}}})
+	},
+}
+
+func TestLoadIsJudgedAtTheInvitationAndNotAgain(t *testing.T) {
+	for name, overload := range overloads {
+		t.Run(name, func(t *testing.T) {
+			atDesk(t, func(a *desk) {
+				b, ada, bob := a.next("b").withOneFreeSeat(), a.join(a.follower("ada")), a.join(a.follower("bob"))
+				b.admin(`end{}`)
+				a.w.Run(2 * time.Second)
+				a.admin(`move{to:"b" identities:"ada"}`)
+				overload(b)
+				refusal := a.command(&clusterpb.Command{Change: changeOf(`move{to:"b" identities:"bob"}`)}).GetRejected()
+				expect(t, "Bob's move", refusal.GetCode(), signalpb.Error_CODE_FULL)
+				expect(t, "his call", bob.closed, nil)
+				expect(t, "a newcomer", b.join(b.admission("cy")).closed.GetCode(), signalpb.Error_CODE_FULL)
+				expect(t, "Ada's pass", b.join(b.byTransferToken(ada.moved, a)).closed, nil)
+			})
+		})
+	}
+}
+
+func TestThoseWhoJoinedFirstGetTheSeats(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		a.next("b").withOneFreeSeat()
+		zoe, ada := a.join(a.follower("zoe")), a.join(a.follower("ada"))
+		a.admin(`move{to:"b" identities:["ada", "zoe"]}`)
+		a.w.Run(50 * ms)
+		expect(t, "Zoe and Ada are moved", fmt.Sprint(zoe.moved != nil, ada.moved != nil), "true false")
+	})
+}
+
+func TestASeatIsJudgedByTheGrantsThatSheWillArriveWith(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b, viewer := a.next("b").withOneFreeSeat(), a.viewer("ada")
+		viewer.Transport.FollowsMoves = true
+		b.join(b.admission("bob"))
+		ada := b.join(viewer).sendTo(a)
+		b.about("ada", `grants{hidden:false}`)
+		result := a.command(&clusterpb.Command{Change: changeOf(`move{to:"b" identities:"ada"}`)}).GetMoveResult()
+		a.w.Run(50 * ms)
+		expect(t, "moved and refused", fmt.Sprint(result.Moved, result.Refused), "0 1")
+		expect(t, "her call", ada.closed, nil)
+	})
+}
+
+func TestAMoveOfMoreThanOneQuestionIsAnsweredWhole(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		const people = 300
+		for i := range people {
+			admission := a.follower(fmt.Sprint(i))
+			admission.Participant.Attributes = map[string]string{"notes": strings.Repeat("x", 4000)}
+			a.join(admission)
+		}
+		invite, last := a.owner().Invite, fmt.Sprint(people-1)
+		a.owner().Invite = func(m *clusterpb.Invite) {
+			if m.People[len(m.People)-1].Identity != last {
+				invite(m)
+			}
+		}
+		command := &clusterpb.Command{Room: a.room, Epoch: a.claim().Epoch, Id: 1, Change: changeOf(`move{to:"b" everybody:true}`)}
+		call := a.send(a.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Command{Command: command}})
+		a.w.Run(5 * time.Second)
+		expect(t, "the first question was answered", a.next("b").state().SeatsHeld("") > 0, true)
+		expect(t, "the move is refused for a retry", call.outcome.GetRejected().GetRetryAfterMs() > 0, true)
+		a.owner().Invite = invite
+		expect(t, "those whom another call moves", a.moveAll("b").GetMoved(), people)
 	})
 }

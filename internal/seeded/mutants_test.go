@@ -176,6 +176,7 @@ var mutants = []mutant{
 	{"a meter is read as it grows", TestAShortStayIsBilledWithinOnePercentThroughCrashes, "usage", edits{mutate.Statement("read-on-growth", "due := grown && false")}},
 	{"a total replaces what was counted", TestAShortStayIsBilledWithinOnePercentThroughCrashes, "usage", edits{mutate.False("total-replaces")}},
 	{"every takeover knows when the last owner ran", TestABillDoesNotDependOnHowItsOwnerEnded, "usage", edits{mutate.Statement("last-ran", "return s.crashedUs(claim)")}},
+	{"an invited join is not judged for load", TestLoadIsJudgedAtTheInvitationAndNotAgain, "expectation", edits{mutate.False("invitation-binds")}},
 	{"a drain hands totals over", TestADrainThatFencesATallyLosesNothing, "usage", edits{mutate.Skip("hand-totals-over")}},
 	{"a new era recalls the bills", TestANewEraOnAWholeLogEndsTheSessionsWithTheirSummaries, "expectation", edits{mutate.Statement("recall-bills", "interrupted := false")}},
 	{"a stale reading is not used", TestAStaleReadingGivesWayToTheEstimate, "usage", edits{mutate.True("stale-reading")}},

@@ -35,7 +35,7 @@ func (r record) lapsed(us int64) record {
 	switch invitedUs := r.invitation.GetInvitedUs(); {
 	case invitedUs+MoveLifetime.Microseconds() <= us:
 		r.invitation = nil
-	case invitedUs+TransferTokenMemory.Microseconds() <= us && r.invitation.GetSeat():
+	case invitedUs+TransferTokenMemory.Microseconds() <= us && (r.invitation.GetSeat() || r.invitation.GetBytes() != 0):
 		r.invitation = settled(r.invitation, logpb.Invitation_FATE_OPEN)
 	}
 	return r

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -14,14 +15,14 @@ import (
 // No write spans two rooms, so a move's destination decides first, and logs an invitation. All that can come between
 // that and her arrival is then in the same log, and changes the invitation's fate. No two rooms' clocks are compared.
 
-// An invitation holds a seat for TransferTokenMemory, and lasts for MoveLifetime.
+// An invitation holds a seat and bytes for TransferTokenMemory, and lasts for MoveLifetime.
 const maxInvitations = 4 * MaxParticipants
 
-// settled returns an invitation with a fate, and without its seat. One that is nil, or admits nobody, stays as it is.
+// settled returns an invitation with a fate, and without what it holds. One that is nil, or admits nobody, stays as it is.
 func settled(invitation *logpb.Invitation, fate logpb.Invitation_Fate) *logpb.Invitation {
 	if admits(invitation) {
 		invitation = proto.CloneOf(invitation)
-		invitation.Fate, invitation.Seat = fate, false
+		invitation.Fate, invitation.Seat, invitation.Bytes = fate, false, 0
 	}
 	return invitation
 }
@@ -44,10 +45,33 @@ func transferTokenIDOf(invitation *logpb.Invitation) uint64 {
 	return invitation.GetSource() + uint64(invitation.GetParticipant())
 }
 
-// Invite decides another room's question. The entry is nil if it changes nothing.
-func (e *Entrance) Invite(question *clusterpb.Invite, now time.Duration) (*logpb.Entry, *clusterpb.Invited) {
+// Arrival is what the room must find space for when somebody who is being moved comes.
+type Arrival struct {
+	Grants *signalpb.Grants
+	// Bytes is what she will take of the room's state, or 0 if that is not known.
+	Bytes int
+}
+
+// Invite decides another room's question, given how each mover would arrive and how many bytes are free. The entry is nil if it changes nothing.
+func (e *Entrance) Invite(question *clusterpb.Invite, foresee func(*clusterpb.Invite_Mover) (Arrival, *signalpb.Error), free int, now time.Duration) (*logpb.Entry, *clusterpb.Invited) {
 	answer, made := &clusterpb.Invited{AskedUs: question.AskedUs}, &logpb.Invitations{}
 	source, taken := sourceHash(question.From, question.FromMeetingId), e.seatsTaken("")
+	reserve := func(next *logpb.Invitation, arrival Arrival) (refusal *signalpb.Error) {
+		r := e.people.of(next.Identity)
+		more := r.growthBy(arrival.Bytes) - r.reservedSize()
+		if more > max(free, 0) {
+			return StateFull()
+		}
+		next.Seat, refusal = e.reserveSeat(&taken, next.Identity, arrival.Grants)
+		if refusal != nil {
+			return refusal
+		}
+		if e.present.Version() >= version.ReservedBytes {
+			next.Bytes = uint32(arrival.Bytes)
+		}
+		free, made.Invitations = free-more, append(made.Invitations, next)
+		return nil
+	}
 	for _, mover := range question.People {
 		next := &logpb.Invitation{Identity: mover.Identity, Source: source, Participant: mover.Participant, AskedUs: question.AskedUs}
 		last, refusal := e.people.of(mover.Identity).invitation, e.CheckRemoval(mover.Identity, now)
@@ -58,9 +82,10 @@ func (e *Entrance) Invite(question *clusterpb.Invite, now time.Duration) (*logpb
 		case last == nil && e.people.count(invited)+len(made.Invitations) >= maxInvitations:
 			refusal = refuse(signalpb.Error_CODE_LIMIT, "%d people have been moved to the room in the last %.0f minutes", maxInvitations, MoveLifetime.Minutes())
 		default:
-			next.Seat, refusal = e.reserveSeat(&taken, mover.Identity, mover.Grants)
+			var arrival Arrival
+			arrival, refusal = foresee(mover)
 			if refusal == nil {
-				made.Invitations = append(made.Invitations, next)
+				refusal = reserve(next, arrival)
 			}
 		}
 		if refusal == nil {
@@ -100,6 +125,13 @@ func checkInvitation(invitation *logpb.Invitation, transferToken uint64) *signal
 // NotInvited turns away somebody whose transfer token has no invitation.
 func NotInvited() *signalpb.Error {
 	return refuse(signalpb.Error_CODE_FORBIDDEN, "the meeting that you were moved to has ended, or no longer expects you")
+}
+
+// Expects reports whether the holder of a transfer token, which may be nil, was invited and has yet to come.
+func (e *Entrance) Expects(transferToken *logpb.TransferToken) bool {
+	invitation := e.people.of(transferToken.GetParticipant().GetIdentity()).invitation
+	isOpen := invitation != nil && invitation.Fate == logpb.Invitation_FATE_OPEN
+	return isOpen && !LeadsBack(transferToken) && transferTokenIDOf(invitation) == TransferTokenID(transferToken)
 }
 
 // KeepsInvitations reports whether anybody may yet come with a transfer token.

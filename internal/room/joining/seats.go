@@ -14,6 +14,9 @@ func (r record) holdsSeat() bool {
 	return asGuest || forStage || r.place == signalpb.Guest_STATE_ADMITTED || r.invitation.GetSeat()
 }
 
+// holdsPlaceOnly reports whether an invitation keeps one of the MaxParticipants places for somebody who needs no seat.
+func (r record) holdsPlaceOnly() bool { return r.invitation.GetBytes() != 0 && !r.holdsSeat() }
+
 func (r record) admittedGuest() bool {
 	return r.guest.GetGuest().GetState() == signalpb.Guest_STATE_ADMITTED
 }
@@ -39,12 +42,20 @@ func (e *Entrance) SeatsHeld(besides string) int {
 	return e.people.count(seated)
 }
 
+// PlacesHeld is SeatsHeld with those for hidden people too.
+func (e *Entrance) PlacesHeld(besides string) int {
+	held := e.SeatsHeld(besides) + e.people.count(unseated)
+	if e.people.of(besides).holdsPlaceOnly() {
+		return held - 1
+	}
+	return held
+}
+
 // occupancy counts the seats that are taken or held, and with those the hidden participants too.
 type occupancy struct{ visible, all int }
 
 func (e *Entrance) seatsTaken(besides string) occupancy {
-	held := e.SeatsHeld(besides)
-	return occupancy{visible: e.present.People() + held, all: e.present.Size() + held}
+	return occupancy{visible: e.present.People() + e.SeatsHeld(besides), all: e.present.Size() + e.PlacesHeld(besides)}
 }
 
 // CheckCap refuses an identity that holds no seat, unless there is one for it or its grants need none.

@@ -51,11 +51,11 @@ func BelongsTo(transferToken *logpb.TransferToken, session *logpb.DepartedPartic
 	return endedIt || session.GetTransferToken() == TransferTokenID(transferToken)
 }
 
-// TransferTokenLapsed reports whether a join shows only a transfer token whose time is up. A gateway has judged one of version 5.
+// TransferTokenLapsed reports whether a join shows only a transfer token whose time is up.
 func (e *Entrance) TransferTokenLapsed(admission *clusterpb.Admission, now time.Duration) bool {
 	identity, transferToken := admission.GetParticipant().GetIdentity(), admission.GetTransferToken()
 	switch {
-	case transferToken.GetUntilUs() == 0 || admission.HasToken:
+	case transferToken == nil || admission.HasToken:
 		return false
 	case LeadsBack(transferToken):
 		return now.Microseconds() >= transferToken.UntilUs && !ended(e.people.of(identity).transferToken.GetTransferToken(), transferToken.FromMeetingId, transferToken.Decided.GetParticipant())
@@ -70,9 +70,10 @@ func (e *Entrance) AfterWholeFeed(transferToken *logpb.TransferToken) *logpb.Tra
 	if transferToken == nil || len(transferToken.Decided.GetSilenced()) == 0 {
 		return transferToken
 	}
-	if departed := e.RecentlyDeparted(transferToken.Participant.GetIdentity()); departed != nil {
+	// While the meeting runs, it forgets no session that has anything silenced.
+	if !e.meetings.Over(epochs.Epoch(transferToken.FromMeetingId)) {
 		transferToken = proto.CloneOf(transferToken)
-		transferToken.Decided.Silenced = departed.Silenced
+		transferToken.Decided.Silenced = e.people.of(transferToken.Participant.GetIdentity()).last.GetSilenced()
 	}
 	return transferToken
 }
@@ -96,7 +97,7 @@ func (e *Entrance) CheckTransferToken(admission *clusterpb.Admission) *signalpb.
 		return nil
 	case LeadsBack(transferToken) && e.stayedSince(identity, transferToken):
 		return JoinedElsewhere()
-	case LeadsBack(transferToken), !transferToken.Invited:
+	case LeadsBack(transferToken):
 		return nil
 	}
 	return checkInvitation(e.people.of(identity).invitation, TransferTokenID(transferToken))

@@ -48,6 +48,8 @@ type Host struct {
 	Wall func() time.Time
 	// Invite gives a question to some gateway, if there is one. It does not block.
 	Invite func(*clusterpb.Invite)
+	// Full reports whether the worker takes no newcomers now.
+	Full func() bool
 	// Stopped is called by an owner that has stopped for good. No more sessions may be given to it after that.
 	Stopped func(*Owner)
 

@@ -6,8 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/room"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -16,14 +17,18 @@ import (
 const (
 	// The other room is asked every inviteRepeat, and has inviteWait to answer. Those who join meanwhile are asked for until newcomersWait.
 	inviteRepeat, inviteWait, newcomersWait = 250 * time.Millisecond, 4 * time.Second, time.Second
+	// maxQuestion is about the most bytes in one. The rest of a move's people are asked for next.
+	maxQuestion = 1 << 20
 )
 
 // movers holds a move back until the other room has invited its people and their gateways have flushed, and answers
 // such questions of other rooms. Nothing of a move that waits is logged: after a handoff it is asked for again.
 type movers struct {
 	*ownership
-	journal *journal
-	flushes *flushes
+	journal  *journal
+	flushes  *flushes
+	meeting  *meeting
+	regulars *regulars
 	// asking has the moves whose question may yet be answered, by their ids.
 	asking map[int64]*move
 	lastID int64
@@ -38,6 +43,8 @@ type move struct {
 	// id is when it began, in microseconds, and counter is that of a request.
 	id      int64
 	counter uint64
+	// newest is the last participant whom it had when it began. Any after her are newcomers.
+	newest uint32
 	// asked is when the other room was last asked, and flushBegan when a gateway first was.
 	asked, flushBegan time.Duration
 	// invited has a verdict for each participant about whom there is an answer.
@@ -102,17 +109,17 @@ func (m *movers) waits(s *Session, counter uint64, decide func() *logpb.Entry) b
 		return false
 	}
 	if !begun {
-		s.move = m.begin(counter)
+		s.move = m.begin(counter, slices.Max(moving.Participants))
 	}
 	s.move.Moving = moving
 	return m.awaitsAnybody(s.move)
 }
 
-func (m *movers) begin(counter uint64) *move {
+func (m *movers) begin(counter uint64, newest uint32) *move {
 	now := m.clock()
 	maps.DeleteFunc(m.asking, func(_ int64, v *move) bool { return v.age(now) >= inviteWait })
 	m.lastID = max(now.Microseconds(), m.lastID+1)
-	m.asking[m.lastID] = &move{id: m.lastID, counter: counter, invited: map[uint32]bool{}}
+	m.asking[m.lastID] = &move{id: m.lastID, counter: counter, newest: newest, invited: map[uint32]bool{}}
 	return m.asking[m.lastID]
 }
 
@@ -124,31 +131,39 @@ func (m *movers) awaitsAnybody(v *move) bool {
 		m.awaitsGateways(v) //mutant:flush-movers
 }
 
-// awaitsInvitations asks the other room about those people of a move of whom it has said nothing yet.
+// unanswered returns those people of a move, in order, of whom the other room has said nothing yet.
+func (m *movers) unanswered(v *move) []uint32 {
+	return slices.DeleteFunc(slices.Clone(v.Participants), func(id uint32) bool {
+		_, answered := v.invited[id]
+		return answered || m.state.Member(id) == nil
+	})
+}
+
+// lacksAnswer reports whether that is so of anybody but newcomers.
+func (m *movers) lacksAnswer(v *move) bool {
+	ids := m.unanswered(v)
+	return len(v.invited) == 0 || len(ids) > 0 && ids[0] <= v.newest
+}
+
+// awaitsInvitations asks the other room about those people.
 func (m *movers) awaitsInvitations(v *move) bool {
-	now, timeout := m.clock(), inviteWait
-	if len(v.invited) > 0 {
-		timeout = newcomersWait
-	}
-	if !m.leavesRoom(v.Moving) || v.age(now) >= timeout {
+	if !m.leavesRoom(v.Moving) || v.refusal.GetRetryAfterMs() != 0 {
 		return false
 	}
-	unanswered := func(id uint32) bool {
-		_, answered := v.invited[id]
-		return !answered && m.state.Member(id) != nil
+	now, ids, timeout := m.clock(), m.unanswered(v), newcomersWait
+	if m.lacksAnswer(v) {
+		timeout = inviteWait
 	}
-	if !slices.ContainsFunc(v.Participants, unanswered) {
+	if len(ids) == 0 || v.age(now) >= timeout {
 		return false
 	}
 	if v.asked != 0 && now-v.asked < inviteRepeat {
 		return true
 	}
 	invite := &clusterpb.Invite{From: m.name, To: v.To, FromMeetingId: uint64(m.state.MeetingID()), AskedUs: v.id}
-	for _, id := range v.Participants {
-		if who := m.state.Member(id).GetParticipant(); unanswered(id) {
-			grants := &signalpb.Grants{Hidden: who.Grants.GetHidden(), Moderate: who.Grants.GetModerate()}
-			invite.People = append(invite.People, &clusterpb.Invite_Mover{Participant: id, Identity: who.Identity, Grants: grants})
-		}
+	for size := 0; len(ids) > 0 && size < maxQuestion; ids = ids[1:] {
+		mover := m.state.Mover(ids[0], m.name, v.To, now)
+		invite.People, size = append(invite.People, mover), size+proto.Size(mover)
 	}
 	v.asked = now
 	m.host.Invite(invite)
@@ -177,10 +192,7 @@ func (m *movers) leavesRoom(moving *logpb.Moving) bool {
 // obstacle returns the reason why a room cannot be asked now, or nil.
 func (m *movers) obstacle(to string) *signalpb.Error {
 	down := func(shard int) bool { return m.host.Store.Linked(shard) && !m.host.Store.Available(shard) }
-	switch {
-	case m.state.Version() < version.Invitations:
-		return room.UpgradeUnderWay()
-	case slices.ContainsFunc(m.host.Store.Chain(to), down):
+	if slices.ContainsFunc(m.host.Store.Chain(to), down) {
 		return unavailable(refusedNoQuorum, "the store of the other room is down")
 	}
 	return nil
@@ -196,10 +208,10 @@ func (m *movers) keepInvited(s *Session, entry *logpb.Entry) {
 	switch obstacle := m.obstacle(moving.To); {
 	case obstacle != nil:
 		room.Reject(entry, obstacle)
-	case v == nil || v.counter != entry.Event.Counter || len(v.invited) == 0:
-		room.Reject(entry, unavailable(refusedOwnerBusy, "the other room does not answer"))
-	case v.refusal.GetRetryAfterMs() != 0:
+	case v != nil && v.counter == entry.Event.Counter && v.refusal.GetRetryAfterMs() != 0:
 		room.Reject(entry, v.refusal)
+	case v == nil || v.counter != entry.Event.Counter || m.lacksAnswer(v):
+		room.Reject(entry, unavailable(refusedOwnerBusy, "the other room does not answer"))
 	default:
 		result := entry.Event.GetMoveResult()
 		moving.Participants = slices.DeleteFunc(moving.Participants, func(id uint32) bool {
@@ -220,7 +232,7 @@ func (m *movers) hear(command *clusterpb.Command, reply func(*clusterpb.FromWork
 	answer := &clusterpb.Invited{}
 	if command.Invite != nil {
 		var entry *logpb.Entry
-		entry, answer = m.state.TakeMovers(command.Invite, m.clock())
+		entry, answer = m.state.TakeMovers(command.Invite, func() *signalpb.Error { return m.overload(command.Invite) }, m.clock())
 		if entry != nil {
 			m.journal.propose(entry)
 		}
@@ -231,6 +243,15 @@ func (m *movers) hear(command *clusterpb.Command, reply func(*clusterpb.FromWork
 	m.journal.after(func() { reply(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Invited{Invited: answer}}) })
 }
 
+// overload returns the refusal that a question's people would get for the servers' load, if they came uninvited.
+func (m *movers) overload(question *clusterpb.Invite) *signalpb.Error {
+	isNewcomer := func(mover *clusterpb.Invite_Mover) bool { return !m.regulars.has(mover.Identity) }
+	if m.host.Full() && slices.ContainsFunc(question.People, isNewcomer) {
+		return full()
+	}
+	return m.meeting.crowdedOut()
+}
+
 func (v *move) note(answer *clusterpb.Invited) {
 	for _, id := range answer.Accepted {
 		v.invited[id] = true
@@ -239,10 +260,4 @@ func (v *move) note(answer *clusterpb.Invited) {
 		v.invited[id], v.refusal = false, answer.Refusal
 	}
 	v.asked = 0
-}
-
-// concernsMovers reports whether a command is a question or an answer. Those of version 5 have nothing that is known, and get an empty reply.
-func concernsMovers(command *clusterpb.Command) bool {
-	asksForChange := command.GetChange() != nil || command.GetCreate() || command.GetRestore() != nil
-	return command != nil && command.Id == 0 && !asksForChange
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/lanternwork/lantern/internal/room"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -16,18 +15,17 @@ func (halfDown) Available(shard int) bool { return shard == 0 }
 func (halfDown) Linked(int) bool          { return true }
 func (halfDown) Chain(room string) []int  { return []int{map[string]int{"far": 1}[room]} }
 
-func TestAMoveIsRefusedWhileTheOtherShardIsDownOrAnUpgradeIsUnfinished(t *testing.T) {
+func TestAMoveIsRefusedWhileTheOtherShardIsDown(t *testing.T) {
 	for _, c := range []struct {
 		to      string
-		version uint32
 		refused bool
-	}{{"near", version.Invitations, false}, {"far", version.Invitations, true}, {"near", version.Invitations - 1, true}} {
-		state := room.Restore(&logpb.State{Settings: &logpb.Settings{Version: c.version}})
+	}{{"near", false}, {"far", true}} {
+		state := room.Restore(&logpb.State{Settings: &logpb.Settings{Version: room.Version}})
 		m := &movers{ownership: &ownership{host: &Host{Store: halfDown{}}, state: state}}
 		entry := &logpb.Entry{Event: &signalpb.Event{}, Detail: &logpb.Entry_Moving{Moving: &logpb.Moving{To: c.to, Participants: []uint32{1}}}}
-		m.keepInvited(&Session{move: &move{invited: map[uint32]bool{1: true}}}, entry)
+		m.keepInvited(&Session{move: &move{Moving: entry.GetMoving(), invited: map[uint32]bool{1: true}}}, entry)
 		if forRetry := entry.Event.GetRejected().GetRetryAfterMs() > 0; forRetry != c.refused || (entry.Detail == nil) != c.refused {
-			t.Errorf("a move to %s at version %d comes to %v", c.to, c.version, entry)
+			t.Errorf("a move to %s comes to %v", c.to, entry)
 		}
 	}
 }

@@ -99,7 +99,7 @@ func New(host *Host, shard int, assign *clusterpb.Assign, prepared *Preparation)
 	o.attendance = &attendance{ownership: shared, journal: o.journal, people: o.people}
 	o.calls = &calls{ownership: shared, journal: o.journal, audience: o.audience}
 	o.flushes = &flushes{ownership: shared, people: o.people}
-	o.movers = &movers{ownership: shared, journal: o.journal, flushes: o.flushes, asking: map[int64]*move{}}
+	o.movers = &movers{ownership: shared, journal: o.journal, flushes: o.flushes, meeting: o.meeting, regulars: &o.regulars, asking: map[int64]*move{}}
 	o.lossy = &lossy{ownership: shared, audience: o.audience, people: o.people}
 	o.requests = &requests{ownership: shared, movers: o.movers, journal: o.journal, budget: &budget{ownership: shared}, meeting: o.meeting}
 	o.recorders = &recorders{ownership: shared, journal: o.journal, meeting: o.meeting, people: o.people}

@@ -117,7 +117,7 @@ func (r *reception) serve() {
 			r.recorders.report(s.command.RecorderReport, r.answerTo(s))
 		case s.command.GetAgentReport() != nil:
 			r.bots.report(s.command.AgentReport, r.answerTo(s))
-		case concernsMovers(s.command):
+		case s.command.GetInvite() != nil, s.command.GetInvited() != nil:
 			r.movers.hear(s.command, r.answerTo(s))
 		case r.movers.commandWaits(s):
 			r.park(s)

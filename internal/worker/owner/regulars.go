@@ -30,8 +30,10 @@ func (r *regulars) tick(awake time.Duration) {
 	}
 }
 
-// Expects reports whether a join's identity is in the room, or has just left it. Any goroutine may call it.
-func (o *Owner) Expects(join *Session) bool {
-	_, found := o.regulars.byIdentity.Load(identityOf(join))
+func (r *regulars) has(identity string) bool {
+	_, found := r.byIdentity.Load(identity)
 	return found
 }
+
+// Expects reports whether a join's identity is in the room, or has just left it. Any goroutine may call it.
+func (o *Owner) Expects(join *Session) bool { return o.regulars.has(identityOf(join)) }

@@ -112,6 +112,8 @@ func (r *requests) join(s *Session) (logged bool, refusal *signalpb.Error) {
 	case r.state.Waited(secret, admission) && (s.join.Expired == nil || r.state.WaitedLately(identityOf(s))):
 	case s.join.Expired != nil: //mutant:expired-token
 		return false, joining.TokenExpired()
+	case r.state.Expects(admission.TransferToken): //mutant:invitation-binds
+		// The load was judged when she was invited.
 	case s.WorkerFull:
 		return false, full()
 	default:

@@ -7,6 +7,8 @@ import (
 	"sort"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -25,6 +27,8 @@ const (
 	MinSnapshotInterval = 2 * time.Second
 	// Few bytes can take long to apply, so one is written too when it would spare slowReplay.
 	slowReplay = 100 * time.Millisecond
+	// worthMeasuring is how many bytes of records may lie between two measurements of a state that seems full.
+	worthMeasuring = 256 << 10
 	// feedLag is how far a client may be behind its gateway, which takes a while to notice that it has gone.
 	feedLag = 20 * time.Second
 	// RetentionWindow is how far back the log reaches for clients that resume.
@@ -50,6 +54,9 @@ type retention struct {
 	position                  uint64
 	size, people              int
 	lastSnapshot, snapshotDue time.Duration
+	// measured is the size of the state at a position, which is the last snapshot's or a later one.
+	measured   int
+	measuredAt uint64
 	// proposed is the journal's proposing at the last snapshot, and writing how long that snapshot took.
 	proposed, writing time.Duration
 
@@ -192,9 +199,17 @@ func (h *retention) takeSnapshot() *clusterpb.Snapshot {
 	return &clusterpb.Snapshot{Room: h.name, Epoch: h.epoch, Position: h.position, State: state}
 }
 
-// space takes it that the state cannot have grown by more than the log has since the last snapshot.
+// space takes it that the state cannot have grown by more than the log has since it was measured.
+// Near its limit it is measured more often than at each snapshot, since a join can free more than it takes.
 func (h *retention) space() room.Space {
-	return room.Space{Size: h.size + h.journal.SizeAfter(h.position), Now: h.clock(), Store: h.shortage(), Refused: countLackOfSpace}
+	if h.measuredAt < h.position {
+		h.measuredAt, h.measured = h.position, h.size
+	}
+	growth := h.journal.SizeAfter(h.measuredAt)
+	if h.measured+growth+h.state.ReservedSize() >= room.MaxState && growth >= worthMeasuring {
+		h.measuredAt, h.measured, growth = h.state.Position(), proto.Size(h.state.Snapshot()), 0
+	}
+	return room.Space{Size: h.measured + growth, Now: h.clock(), Store: h.shortage(), Refused: countLackOfSpace}
 }
 
 // trim drops the records that nobody needs, and then the oldest of those that do not fit. Only

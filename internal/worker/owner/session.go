@@ -23,7 +23,7 @@ type Session struct {
 	storeHint bool
 	// batched says that it came in a Resumes, and is answered in a Welcomes.
 	batched bool
-	// WorkerFull says that the worker had no room for a newcomer when this repeated join came.
+	// WorkerFull says that the worker had no room for a newcomer when this join came.
 	WorkerFull bool
 
 	// The rest is the owner's alone. One of these three opened the session, and is kept until it is attached.
@@ -156,6 +156,9 @@ func byGateway(sessions []*Session) (groups [][]*Session) {
 	}
 	return groups
 }
+
+// MayBeInvited reports that a join has a transfer token. Only the room's owner can tell whether its invitation is still open.
+func (s *Session) MayBeInvited() bool { return s.join.GetAdmission().GetTransferToken() != nil }
 
 // TurnsBack reports that a join is for the meeting that its transfer token came from, which was carrying her a moment ago.
 func (s *Session) TurnsBack() bool {
