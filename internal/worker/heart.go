@@ -179,6 +179,9 @@ func (w *Worker) NextHeartbeat() (beat *clusterpb.Heartbeat, drained bool) {
 	if !beat.Stopping {
 		h.hadCalls = now
 	}
+	if beat.Stopping && w.guardsLastCopies() { //mutant:guard-last-copies
+		h.hadCalls, h.hadMeetings = now, now
+	}
 	return beat, now-h.hadRooms > stopLinger || now-h.hadMeetings > endedLinger || now-h.hadCalls > unusedLinger
 }
 

@@ -27,6 +27,9 @@ func (e *Entrance) Removed() []string {
 	return listOf(e.people, removed, func(r *record) string { return r.identity })
 }
 
+// HasRemovals reports whether Removed would name anybody.
+func (e *Entrance) HasRemovals() bool { return e.people.count(removed) > 0 }
+
 // ApplyRemoval keeps an identity's present tokens out, forgets the role that it had, and ends all that waited for it.
 func (e *Entrance) ApplyRemoval(identity string, held HeldToken, nowUs int64) {
 	r, untilUs := e.recall(identity), nowUs+removalCarriesFor.Microseconds()

@@ -59,6 +59,7 @@ func (o *Owner) count(now time.Duration) {
 		}
 	}
 	o.absent.Store(absent)
+	o.lasting.Store(o.phase == Running && (o.state.Saved() != nil || o.state.HasRemovals()))
 	if o.inUse(now) {
 		c.inUse.Store(int64(o.host.Now()))
 	}
@@ -71,6 +72,9 @@ func (o *Owner) count(now time.Duration) {
 
 // Absent returns how many people in the roster have neither signalling nor media. Any goroutine may call it.
 func (o *Owner) Absent() uint32 { return o.absent.Load() }
+
+// Lasting reports whether the room has saved settings or removals, which outlive its meetings. Any goroutine may call it.
+func (o *Owner) Lasting() bool { return o.lasting.Load() }
 
 func (o *Owner) inUse(now time.Duration) bool {
 	if len(o.audience.sessions) > 0 || o.phase == Relaying {

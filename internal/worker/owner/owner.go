@@ -67,6 +67,7 @@ type Owner struct {
 	released clusterpb.Release_Reason
 	counted  headcount
 	absent   atomic.Uint32
+	lasting  atomic.Bool
 }
 
 // New returns an owner whose first Step loads the room. The preparation is nil unless the Assign continues one.
