@@ -38,4 +38,4 @@ Its revision was of a longer branch, and so looked lost. The header now keeps th
 
 In the same case nobody gets in, and the 18 people have a gap of 0.27 s at most. An undeclared restore now costs them a handshake, and no join.
 
-An owner that is dead, or reaches the store over 2 s late, brings nothing back. Its standby has a copy, but that may lack the last removal. After the loss of every disk, a zombie cannot be told from an owner, and may bring back an ended meeting, which then stands empty.
+An owner that is dead, or reaches the store over 2 s late, brings nothing back. [Its standby does](bugs/2230-lost-disks-opened-meetings.md#when-the-owner-is-lost-too), though that copy may lack the last removal. After the loss of every disk, a zombie cannot be told from an owner, and may bring back an ended meeting, which then stands empty.

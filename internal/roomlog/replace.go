@@ -20,9 +20,9 @@ func (r *Room) Written() (epoch, position uint64) {
 	return epoch, position
 }
 
-// Replace makes an owner's copy the log of its room, and claims that again for the same worker.
+// Replace makes a worker's copy the log of its room, and claims that again for that worker, which is its owner or its standby.
 // The copy's snapshot must be of its last position. The claim outranks the log that is replaced too.
-func (d *PendingBatch) Replace(log *logpb.Log, traits Traits, lineage uint64) error {
+func (d *PendingBatch) Replace(log *logpb.Log, traits Traits, from *logpb.Worker, lineage uint64) error {
 	name, last, records := log.GetRoom(), log.GetClaim(), encode(&logpb.Log{Records: log.GetRecords()})
 	switch {
 	case last == nil || log.GetFirst() == 0 || log.GetFirst()+uint64(len(log.GetRecords())) != log.GetSnapshotPosition()+1:
@@ -38,7 +38,10 @@ func (d *PendingBatch) Replace(log *logpb.Log, traits Traits, lineage uint64) er
 	d.putRecords(name, h, uint64(len(log.GetRecords())), content{bytes: records})
 	d.putSnapshot(name, d.heads[name], log.GetSnapshotPosition(), log.GetFirst(), content{bytes: log.GetSnapshot()})
 
-	claim := &logpb.Claim{Owner: last.GetOwner(), Cause: logpb.Claim_CAUSE_RELEASED, Lineage: lineage, LastRanUs: d.Header.Time}
+	claim := &logpb.Claim{Owner: from, Cause: logpb.Claim_CAUSE_FAILED, Lineage: lineage}
+	if from.GetId() == last.GetOwner().GetId() {
+		claim.Cause, claim.LastRanUs = logpb.Claim_CAUSE_RELEASED, d.Header.Time
+	}
 	if era := epochs.EraOf(last); era < d.Header.Era {
 		claim.Cause, claim.PreviousEra = logpb.Claim_CAUSE_FAILED, era
 	}

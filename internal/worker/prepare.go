@@ -77,6 +77,18 @@ func (w *Worker) preparedIn(shard int) (all []*clusterpb.Prepared) {
 	return all
 }
 
+// recallCopy answers the recall of a room that the worker does not run, with the copy that it has as the standby.
+func (w *Worker) recallCopy(shard int, room string) {
+	w.mu.Lock()
+	p, found := w.preparations[room]
+	w.mu.Unlock()
+	if !found {
+		w.Store.Send(shard, owner.NoRemains(room))
+		return
+	}
+	w.Background(func() { w.Store.Send(shard, p.Remains(room)) })
+}
+
 func (w *Worker) expirePreparations(now time.Duration) {
 	maps.DeleteFunc(w.preparations, func(name string, p preparation) bool {
 		return now-p.at > PreparationTimeout && !w.standsBy(name) //mutant:keep-copy

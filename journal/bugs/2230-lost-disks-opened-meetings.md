@@ -11,3 +11,16 @@
 **Tests.** `seeded.TestARunningMeetingKeepsItsLockWhateverHappensToTheDisks` fails if the store calls no roll. `TestRandomSchedulesOfRollCalls` plays restores at random, and four rules have mutants.
 
 **Cost.** After a loss, changes wait 2 s longer.
+
+## When the owner is lost too
+
+A meeting whose owner was dead, or over 2 s late, still went on with no lock and no removals. We had passed over its standby's copy, since that may lack the last removal. But it lacks far less than an empty or old disk.
+
+**Fix.** A `Sync` already lists a worker's copies. The roll call now recalls one if its standby has heard of a lost commit, no owner of that epoch has answered, and the copy is past the log's last entry. The room then goes to that standby, at a break.
+The copy brings no summaries, since somebody whom it has may have left since, and been billed.
+
+**Tests.** `seeded.TestAMeetingKeepsItsLockIfItsOwnerIsLostWithTheDisks` fails without the fix, and its two guards have mutants too.
+
+**Cost.** None in normal running. No message or format changes, and a standby of the last release answers that it has nothing.
+
+**Left.** A copy is up to 5.5 s old, and an idle log has no standby. A late owner still has what they lack, and is only revoked: `TestALockThatItsStandbyLacksOutlastsAnOwnerThatMissesTheRollCall` is expected to fail.

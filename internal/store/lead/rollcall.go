@@ -1,7 +1,6 @@
 package lead
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/placement"
-	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -45,15 +43,6 @@ type request struct {
 	message *clusterpb.ToStore
 }
 
-type holder struct {
-	worker *Peer
-	*clusterpb.Holding
-}
-
-func (h holder) isPast(epoch, position uint64) bool {
-	return cmp.Or(cmp.Compare(h.GetEpoch(), epoch), cmp.Compare(h.GetPosition(), position)) > 0
-}
-
 // hold keeps a request for later, and reports whether it did. A worker follows no shard until that has its list.
 func (t *Term) hold(from *Peer, m *clusterpb.ToStore) bool {
 	if t.roll == nil && len(t.held) == 0 || m.GetKind() == nil || m.GetStartList() != nil {
@@ -75,22 +64,6 @@ func (t *Term) noteAnswer(sync request) {
 	for _, h := range sync.message.GetSync().GetHoldings() {
 		roll.loss = roll.loss || t.lacksSomeOf(holder{sync.from, h})
 	}
-}
-
-// lacksSomeOf reports whether a worker knows of records that a room's log has lost. One
-// that has heard of no lost commit may only have slept through the room's deletion, or its move.
-func (t *Term) lacksSomeOf(h holder) bool {
-	if h.worker.writtenOff {
-		return false
-	}
-	stored := t.table.Room(h.GetRoom())
-	if stored == nil {
-		_, _, listed := t.placeInChain(h.GetRoom())
-		return listed && h.worker.heardLost //mutant:recall-after-loss
-	}
-	// A new era ends the room's sessions, and only their owner has their bills.
-	interrupted := stored.Claim.GetPreviousEra() != 0 && stored.Claim.GetPreviousEpoch() == h.GetEpoch() //mutant:recall-bills
-	return interrupted || t.isAhead(h.worker, h.Holding) || h.worker.heardLost && !t.owns(h.worker, h.Holding) && h.isPast(stored.Written())
 }
 
 // callRoll moves the roll call on, and reports whether the shard must still wait for it.
@@ -135,40 +108,6 @@ func (r *rollCall) attendance(view []health.Observation) (linked, silent bool) {
 		}
 	}
 	return linked || len(r.syncs) > 0, silent
-}
-
-// recall asks for each room of which the log lacks some, from the worker that knows most of it.
-func (t *Term) recall() {
-	roll := t.roll
-	roll.recalled, roll.due = map[string]holder{}, t.now.Add(rollCallLimit)
-	for _, id := range slices.Sorted(maps.Keys(roll.syncs)) {
-		sync := roll.syncs[id]
-		for _, holding := range sync.message.GetSync().GetHoldings() {
-			h, rival := holder{sync.from, holding}, roll.recalled[holding.GetRoom()]
-			if !sync.from.gone() && t.lacksSomeOf(h) && h.isPast(rival.GetEpoch(), rival.GetPosition()) {
-				roll.recalled[h.GetRoom()] = h
-			}
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(roll.recalled)) {
-		h := roll.recalled[name]
-		h.worker.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Recall{Recall: h.Holding}})
-	}
-}
-
-// takeBack puts a recalled room in place of its log.
-func (t *Term) takeBack(from *Peer, remains *clusterpb.Remains) {
-	name := remains.GetLog().GetRoom()
-	if t.roll == nil || t.roll.recalled[name].worker != from {
-		return
-	}
-	delete(t.roll.recalled, name)
-	t.roll.due, t.round.news = t.now.Add(rollCallLimit), true
-	traits := roomlog.Traits{Participants: remains.GetParticipants(), Version: remains.GetVersion(), Ended: remains.GetEnded(), Expected: remains.GetExpectedSize()}
-	if t.pendingBatch.Replace(remains.GetLog(), traits, t.cfg.Lineage) == nil {
-		t.takeBackSaved(name, remains.GetSaved())
-		t.round.TakenBack++
-	}
 }
 
 // releaseHeld handles as many of the held requests as the round has space for.

@@ -157,5 +157,9 @@ func (p *Preparation) complete(assign *clusterpb.Assign, keys replica.Sealer) (*
 	if err := p.Load(); err != nil {
 		return nil, err
 	}
-	return p.replica, p.replica.follow(assign.Log, assign.Kept)
+	p.mu.Lock()
+	loaded := p.replica
+	p.replica = nil // It is the owner's alone from now on.
+	p.mu.Unlock()
+	return loaded, loaded.follow(assign.Log, assign.Kept)
 }

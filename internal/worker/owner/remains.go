@@ -4,6 +4,7 @@ import (
 	"sort"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -21,24 +22,40 @@ func (o *Owner) remains() *clusterpb.ToStore {
 	if o.state == nil || o.phase > Replaced {
 		return NoRemains(o.name)
 	}
-	j := o.journal
-	records := j.Records(j.Last())
-	skipped := sort.Search(len(records), func(i int) bool { return j.SizeAfter(j.First()+uint64(i)-1) <= remainsHistory })
 	state := o.state.Snapshot()
-	// A later owner may have been lost with the log, and have used the next blocks. So the next claim is a break.
-	state.Unvouched = true //mutant:recall-breaks
 	state.Members = o.summaries.withTotals(state.Members)
 	// A new era ends every session before its owner has begun, and only this one knows who is still there.
 	if o.state.Version() >= version.RunningTotals {
 		state.LastSummaries = o.summaries.endedBy(room.End(signalpb.End_REASON_STORE_RESET).Event)
 	}
+	return remainsOf(o.name, o.journal.Replica, state)
+}
+
+// Remains hands a standby's copy back to a store that has lost the room, and has not heard from its owner.
+// It has no summaries, since those whom it has may have left since, and been billed.
+func (p *Preparation) Remains(name string) *clusterpb.ToStore {
+	err := p.Load()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if err != nil || p.replica == nil {
+		return NoRemains(name)
+	}
+	return remainsOf(name, p.replica.Replica, p.replica.State().Snapshot())
+}
+
+// remainsOf takes a snapshot of the replica's last position.
+func remainsOf(name string, r *replica.Replica, state *logpb.State) *clusterpb.ToStore {
+	records := r.Records(r.Last())
+	skipped := sort.Search(len(records), func(i int) bool { return r.SizeAfter(r.First()+uint64(i)-1) <= remainsHistory })
+	// A later owner may have been lost with the log, and have used the next blocks. So the next claim is a break.
+	state.Unvouched = true //mutant:recall-breaks
 	return remainsMessage(&clusterpb.Remains{
 		Log: &logpb.Log{
-			Room: o.name, Claim: o.claim, Snapshot: mustMarshal(state), SnapshotPosition: j.Last(),
-			First: j.First() + uint64(skipped), Records: records[skipped:],
+			Room: name, Claim: r.Claim(), Snapshot: mustMarshal(state), SnapshotPosition: r.Last(),
+			First: r.First() + uint64(skipped), Records: records[skipped:],
 		},
-		Participants: uint32(o.state.Size()), Version: o.state.Version(), Ended: o.state.Ended(),
-		ExpectedSize: state.GetExpectedSize(), Saved: o.state.Saved(),
+		Participants: uint32(r.State().Size()), Version: r.State().Version(), Ended: r.State().Ended(),
+		ExpectedSize: state.GetExpectedSize(), Saved: r.State().Saved(),
 	})
 }
 
