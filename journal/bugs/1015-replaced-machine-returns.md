@@ -30,3 +30,7 @@ Everybody votes from the start only at a founding, or once an operator has named
 
 **Left.** Machines that were replaced before disks had ids can still do it. Their files are exactly those of a store of that release which was shut down and never touched, and such a store must open.
 Nothing that they can reach knows better, since the running store has other addresses. `TestMachinesThatWereReplacedBeforeDisksHadIDsRunNoStore` is expected to fail.
+
+**Tried again.** We had a comparison wait for `lantern recover` if its best log has several holders and names no disk. That took eight lines, and the marked test passed.
+But every store of three nodes from such a release then stood still at its first start on this build, as `store.TestUpgradeOutvotesADamagedCopy` showed. The last release's manual promises that such data opens when this build is started on it, so we took the rule out again.
+No rule can do both, since the two cases have the same files and hear the same peers. The rule would also help only if the replaced machines had been given this build.
