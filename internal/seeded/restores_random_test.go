@@ -45,6 +45,11 @@ func (l *timeline) copyDisks() {
 		end = stored.End
 	}
 	l.restore = func(ownerDies bool) {
+		// Every other time the standby outlives its owner, and has had the time to catch up.
+		fromStandby := ownerDies && l.standby() != nil && l.w.Seen["restores"]%2 == 1
+		if fromStandby {
+			l.w.Run(standbyLag)
+		}
 		l.w.tell("the copy is restored")
 		l.w.Store.Depose(time.Second)
 		if l.w.Store.callsRoll && !ownerDies && l.claim() != nil {
@@ -52,16 +57,31 @@ func (l *timeline) copyDisks() {
 			l.w.Seen["restores under a room that is handed back"]++
 			return
 		}
+		l.w.Seen["restores"]++
 		if ownerDies && l.claim() != nil {
 			l.replace(l.owner())
+		}
+		if standby := l.standby(); standby != nil && fromStandby {
+			restore()
+			l.w.Seen["restores under a room that its standby hands back"]++
+			return
+		} else if standby != nil {
+			l.replace(standby)
 		}
 		for _, s := range welcome {
 			s.forked = s.forked || s.position > end
 		}
 		restore()
 		l.welcome = maps.Clone(welcome)
-		l.w.Seen["restores"]++
 	}
+}
+
+// standby returns the worker that would hand the room back in its owner's place, or nil.
+func (l *timeline) standby() *Worker {
+	if stored := l.w.Store.table.Room(l.room); l.w.Store.callsRoll && stored != nil && stored.Standby != nil {
+		return l.w.workerOf(stored.Standby)
+	}
+	return nil
 }
 
 func (l *timeline) replace(worker *Worker) {
@@ -140,7 +160,7 @@ func playRestores(seed uint64, callsRoll bool) *World {
 
 func TestRandomSchedulesOfRestores(t *testing.T) { playSeeds(t, randomRestores) }
 
-// A room whose owner outlives a restore loses nothing.
+// A room whose owner outlives a restore loses nothing, and nor does one whose standby has caught up.
 func TestRandomSchedulesOfRollCalls(t *testing.T) {
 	playSeeds(t, func(seed uint64) *World { return playRestores(seed, true) })
 }

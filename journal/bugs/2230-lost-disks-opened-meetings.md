@@ -24,3 +24,7 @@ The copy brings no summaries, since somebody whom it has may have left since, an
 **Cost.** None in normal running. No message or format changes, and a standby of the last release answers that it has nothing.
 
 **Left.** A copy is up to 5.5 s old, and an idle log has no standby. A late owner still has what they lack, and is only revoked: `TestALockThatItsStandbyLacksOutlastsAnOwnerThatMissesTheRollCall` is expected to fail.
+
+`TestRandomSchedulesOfRollCalls` expected a room whose owner died to go back to the disks. Now it kills the standby too in half of those restores and expects the same. In the other half it lets the standby catch up, and expects that nothing is lost.
+
+A model that reviewed the design noted that a standby which was cut off just before its room's deletion can bring the room back, as a zombie can. We could ignore a copy whose owner has answered without the room. But that owner may instead have been replaced, and a meeting that comes back locked does less harm than one that goes on open.
