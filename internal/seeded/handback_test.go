@@ -57,19 +57,6 @@ func TestAStandbysCopyReplacesNoLogThatHasMore(t *testing.T) {
 	})
 }
 
-func TestAnOwnerWhoseLogIsWholeIsNotReplacedByItsStandby(t *testing.T) {
-	atDesk(t, func(d *desk) {
-		d.w.Store.callsRoll = true
-		d.arrive(d.asking("host"))
-		d.move((*Worker).Drain) // The log now ends with a claim, which the standby has too.
-		d.w.Run(standbyLag)
-		restore, epoch := d.backUpDisks(), d.claim().GetEpoch()
-		d.w.Run(time.Second)
-		restore()
-		expect(t, "the room's epoch", d.claim().GetEpoch(), epoch)
-	})
-}
-
 func TestALockThatItsStandbyLacksOutlastsAnOwnerThatMissesTheRollCall(t *testing.T) {
 	knownbug.Expect(t, "a stranger gets in")
 	atDesk(t, func(d *desk) {

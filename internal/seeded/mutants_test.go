@@ -153,7 +153,7 @@ var mutants = []mutant{
 	{"ids skip at a break", TestIdsThatARestoreLostAreNotGivenOutAgain, "expectation", edits{mutate.Skip("skip-ids")}},
 	{"a room whose owner is ahead is claimed again", TestSomebodyWhomARestoredLogHasJoinsAgain, "P3", edits{mutate.False("owner-ahead")}},
 	{"only a worker that heard of a loss brings a room back", TestAnOwnerThatSleptThroughItsRoomsEndBringsNothingBack, "expectation", edits{mutate.True("recall-after-loss")}},
-	{"a worker that has missed a roll call is not asked again", TestAnOwnerThatMissedOneRollCallReplacesNothingAtTheNext, "expectation", edits{mutate.Value("written-off", "false")}},
+	{"a worker that has missed a roll call is not asked again", TestAnOwnerThatMissedOneRollCallReplacesNothingAtTheNext, "expectation", edits{mutate.Value("written-off", "false"), mutate.Value("later-generation", "p.revision > other.revision")}},
 	{"a roll call waits for every worker", TestTheLatestOwnerHandsARoomBack, "expectation", edits{mutate.True("hear-all-workers")}},
 	{"a lineage has one roll call", TestAnOwnerThatMissesTheRollCallReplacesNothing, "expectation", edits{mutate.Skip("roll-call-once")}},
 	{"a room that is handed back gets new keys", TestARoomThatIsHandedBackKeepsItsSavedSettingsAndUsesNoKeyAgain, "expectation", edits{mutate.Skip("recall-breaks")}},
@@ -170,6 +170,9 @@ var mutants = []mutant{
 	{"a withdrawal lets no guest in", TestRandomSchedulesOfOnlookers, "P1", edits{mutate.False("withdrawal")}},
 	{"a dropped guest's token counts for a while", TestRandomSchedulesOfOnlookers, "P1", edits{mutate.False("guests-grace")}},
 	{"an expired token admits no newcomer", TestRandomSchedulesOfRepeats, "P1", edits{mutate.False("expired-token")}},
+	{"a worker that is stopped in an outage keeps its rooms", TestAWorkerThatIsStoppedInAnOutageHandsItsIdleRoomsBackFirst, "expectation", edits{mutate.False("guard-last-copies")}},
+	{"a standby hands a room back", TestAMeetingKeepsItsLockIfItsOwnerIsLostWithTheDisks, "expectation", edits{mutate.False("recall-standby")}},
+	{"a standby replaces only a log that has less", TestAStandbysCopyReplacesNoLogThatHasMore, "expectation", edits{mutate.Value("copy-is-later", "h.worker.heardLost")}},
 	{"an Assign tells of its commit", TestARoomThatIsYoungerThanTheLastHeartbeatIsHandedBack, "expectation", edits{mutate.Skip("assign-progress")}},
 
 	// Usage.
