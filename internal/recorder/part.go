@@ -7,9 +7,12 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/recorder/capture"
+	"github.com/lanternwork/lantern/internal/recorder/ffmpeg"
 	"github.com/lanternwork/lantern/internal/recorder/parts"
 	"github.com/lanternwork/lantern/internal/recorder/programme"
 	"github.com/lanternwork/lantern/internal/room/recording"
+	"github.com/lanternwork/lantern/internal/version"
+	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/token"
 )
 
@@ -70,9 +73,10 @@ func (j *job) capture(p *part) (err error) {
 	}
 	wish := j.assigned.Recording
 	director, _ := p.output.(capture.Director)
+	vp9, av1 := betterCodecs(j.assigned, j.libraries)
 	err = capture.Run(j.running, capture.Config{
 		Gateways: j.gateways.inTurn(), Clock: j.clock.now, Director: director, Only: wish.Track, Sink: p,
-		AV1: wish.Format == recording.Tracks || j.libraries.AV1,
+		VP9: vp9, AV1: av1,
 		Token: func(connection int) (string, error) {
 			identity := recording.Identity(wish.Id, j.assigned.Part, connection)
 			return j.gateways.sign(token.Claims{Room: j.room, Identity: identity, Name: j.Name, Grants: token.Grants{Subscribe: true, Hidden: true}})
@@ -87,6 +91,15 @@ func (j *job) capture(p *part) (err error) {
 		defer p.writer.Pulse(j.open)()
 	}
 	return cmp.Or(err, p.Close())
+}
+
+// betterCodecs reports which of them a part can take. A track's file keeps its codec, so it takes none while an older recorder may have to finish it.
+func betterCodecs(assigned *adminpb.Assignment, libraries ffmpeg.Libraries) (vp9, av1 bool) {
+	if assigned.Recording.Format != recording.Tracks {
+		return true, libraries.AV1
+	}
+	hasRuns := assigned.Version >= version.TrackRuns
+	return hasRuns, hasRuns
 }
 
 func (j *job) startOutput(writer *parts.Writer) (output, error) {

@@ -62,6 +62,8 @@ const (
 	ConfirmedSequence = 7
 	// RecordingEnds tells a meeting's people that one of its recordings has finished or failed.
 	RecordingEnds = 7
+	// TrackRuns lets a recording of tracks have runs in VP9 and AV1.
+	TrackRuns = 7
 	// RestoreDates dates saved settings, deletions and readmissions, which a restore compares with its backup.
 	RestoreDates = 7
 	// RecorderClaim has a recorder's tokens say that they are one's, and of which version.

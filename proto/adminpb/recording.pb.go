@@ -724,7 +724,9 @@ type Assignment struct {
 	// Only for the recorder that takes a stream. It is empty if the key that sealed it has been retired.
 	Url string `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
 	// The room's clock.
-	Now           *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=now,proto3" json:"now,omitempty"`
+	Now *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=now,proto3" json:"now,omitempty"`
+	// The room's version, or 0 if its owner does not say. A recorder stores nothing that one of that version could not finish.
+	Version       uint32 `protobuf:"varint,880,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -785,6 +787,13 @@ func (x *Assignment) GetNow() *timestamppb.Timestamp {
 		return x.Now
 	}
 	return nil
+}
+
+func (x *Assignment) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 var File_adminpb_recording_proto protoreflect.FileDescriptor
@@ -851,13 +860,14 @@ const file_adminpb_recording_proto_rawDesc = "" +
 	"\arelease\x18\b \x01(\bR\arelease\x120\n" +
 	"\x06result\x18\t \x01(\v2\x18.lantern.admin.RecordingR\x06result\x12\x1a\n" +
 	"\bsequence\x18\n" +
-	" \x01(\x04R\bsequence\"\x98\x01\n" +
+	" \x01(\x04R\bsequence\"\xb3\x01\n" +
 	"\n" +
 	"Assignment\x126\n" +
 	"\trecording\x18\x01 \x01(\v2\x18.lantern.admin.RecordingR\trecording\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\tR\x03url\x12,\n" +
-	"\x03now\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x03nowB.Z,github.com/lanternwork/lantern/proto/adminpbb\x06proto3"
+	"\x03now\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x12\x19\n" +
+	"\aversion\x18\xf0\x06 \x01(\rR\aversionB.Z,github.com/lanternwork/lantern/proto/adminpbb\x06proto3"
 
 var (
 	file_adminpb_recording_proto_rawDescOnce sync.Once

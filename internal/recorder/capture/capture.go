@@ -36,9 +36,9 @@ type Config struct {
 	Director Director
 	// Only is the id of the one track to capture, or 0.
 	Only uint32
-	// AV1 says that the sink takes that codec. Otherwise publishers keep to another while the capture lasts.
-	AV1  bool
-	Sink Sink
+	// VP9 and AV1 say that the sink takes those codecs. Otherwise publishers keep to another while the capture lasts.
+	VP9, AV1 bool
+	Sink     Sink
 }
 
 // Sink takes what is captured. Its methods are called one at a time, and must not wait.

@@ -40,7 +40,7 @@ func (c *capture) connect() error {
 	conn, first := &connection{began: c.Clock(), highest: highest{}, tails: tails{}}, len(c.connections) == 0
 	cfg := client.Config{
 		Gateways: c.Gateways, Token: signed, VideoSlots: room.MaxVideoSlots, AudioSlots: room.MaxAudioSlots, SkipRoster: !first,
-		H264: true, VP9: true, AV1: c.AV1,
+		H264: true, VP9: c.VP9, AV1: c.AV1,
 		// After joining again every id would be new, so that is for the next capture.
 		RefreshToken: func(context.Context) (string, error) {
 			return "", errors.New("the room has lost the recorder's session")

@@ -50,7 +50,7 @@ func (r *recorders) report(report *adminpb.RecorderReport, answer func(*clusterp
 		signs.reported, signs.heard, signs.cutOff = r.awake, r.awake, false
 	}
 	held := r.state.Recordings().HeldBy(report.Holder)
-	assignment := &adminpb.Assignment{Recording: cmp.Or(held, r.state.Recordings().Find(report.Id)).GetShown(), Part: held.GetPart()}
+	assignment := &adminpb.Assignment{Recording: cmp.Or(held, r.state.Recordings().Find(report.Id)).GetShown(), Part: held.GetPart(), Version: r.state.Version()}
 	sealed := &clusterpb.SealedAssignment{Assignment: assignment}
 	if report.Id == "" {
 		sealed.SealedUrl = held.GetSealedUrl()
