@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -70,18 +71,37 @@ func Egress(room string, r *adminpb.Recording) *livekitpb.EgressInfo {
 
 // details says what LiveKit has no field for.
 func details(r *adminpb.Recording) string {
-	if len(r.Holes) == 0 || !recording.Over(r.State) {
+	missing := missingTime(r)
+	if missing == 0 || !recording.Over(r.State) {
 		return r.Problem
-	}
-	var missing time.Duration
-	for _, hole := range r.Holes {
-		missing += cmp.Or(hole.To, r.Stopped).AsTime().Sub(hole.From.AsTime())
 	}
 	text := fmt.Sprintf("%v are missing", missing.Round(100*time.Millisecond))
 	if r.Format != recording.RTMP {
 		text += ", in the holes that the manifest lists"
 	}
 	return cmp.Or(r.Problem, text)
+}
+
+// missingTime returns how long a recording or any of its files has a hole.
+func missingTime(r *adminpb.Recording) (missing time.Duration) {
+	holes := slices.Clone(r.Holes)
+	for i, file := range r.Files {
+		if r.Format != recording.HLS || i == 0 { // An egress names only the first playlist.
+			holes = append(holes, file.Holes...)
+		}
+	}
+	slices.SortFunc(holes, func(a, b *adminpb.Span) int { return a.From.AsTime().Compare(b.From.AsTime()) })
+	var counted time.Time
+	for _, hole := range holes {
+		from, to := hole.From.AsTime(), cmp.Or(hole.To, r.Stopped).AsTime()
+		if from.Before(counted) {
+			from = counted
+		}
+		if to.After(from) {
+			missing, counted = missing+to.Sub(from), to
+		}
+	}
+	return missing
 }
 
 func addResults(info *livekitpb.EgressInfo, r *adminpb.Recording) {
