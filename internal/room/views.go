@@ -2,6 +2,7 @@ package room
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media"
@@ -28,7 +29,7 @@ func (s *State) FollowViews(viewers []uint32, talking Talking) []*logpb.Entry {
 		codecs   media.CodecSet
 		video    bool
 	}
-	answers := map[question]uint32{}
+	answers, better := map[question]uint32{}, sync.OnceValue(s.Playable)
 	for _, id := range viewers {
 		m := s.members[id]
 		t := m.GetCredentials().GetTransport()
@@ -42,7 +43,7 @@ func (s *State) FollowViews(viewers []uint32, talking Talking) []*logpb.Entry {
 			q := question{t.View.Identity, shownIn(m, slot), media.Played(t), slot < t.VideoSlots}
 			track, known := answers[q]
 			if !known {
-				track = s.choose(m, slot, q.shown, videos, talking).GetId()
+				track = s.choose(m, slot, q.shown, videos, talking, better).GetId()
 				answers[q] = track
 			}
 			if track != q.shown {
@@ -63,8 +64,8 @@ func shownIn(m *logpb.Member, slot uint32) uint32 {
 	return 0
 }
 
-// choose returns the best track for a viewer's slot, or nil.
-func (s *State) choose(m *logpb.Member, slot, shown uint32, candidates []*signalpb.Track, talking Talking) *signalpb.Track {
+// choose returns the best track for a viewer's slot, or nil. better is as for sentCodec.
+func (s *State) choose(m *logpb.Member, slot, shown uint32, candidates []*signalpb.Track, talking Talking, better func() media.CodecSet) *signalpb.Track {
 	t := m.Credentials.Transport
 	if t.View.Identity != "" {
 		candidates = nil
@@ -76,7 +77,8 @@ func (s *State) choose(m *logpb.Member, slot, shown uint32, candidates []*signal
 	var best *signalpb.Track
 	var bestRank []int64
 	for _, track := range candidates {
-		if playable := media.Plays(t, track.Codec) && media.Readable(t, track); !playable || !fits(m, slot, track) || track.Viewers != nil {
+		plays := media.Plays(t, track.Codec) || media.Plays(t, sentCodec(track, better))
+		if !plays || !media.Readable(t, track) || !fits(m, slot, track) || track.Viewers != nil {
 			continue
 		}
 		talked := talking[track.Participant]
@@ -93,6 +95,16 @@ func (s *State) choose(m *logpb.Member, slot, shown uint32, candidates []*signal
 		}
 	}
 	return best
+}
+
+// sentCodec returns the one that a track's publisher is to send. better yields those that everybody can play, which takes a look at each member.
+func sentCodec(track *signalpb.Track, better func() media.CodecSet) signalpb.Codec {
+	for _, c := range track.BetterCodecs {
+		if better()&media.SetOf(c) != 0 {
+			return c
+		}
+	}
+	return track.Codec
 }
 
 func rank(better bool) int64 {

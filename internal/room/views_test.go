@@ -69,3 +69,30 @@ func TestAViewFollowsTheScreenOrTheTalkerOrItsPerson(t *testing.T) {
 	ask(s, ada, &signalpb.Change{Kind: &signalpb.Change_Grants{Grants: &signalpb.GrantsChange{Participant: fan, Subscribe: new(false)}}})
 	expect("without the grant", nil, adaScreen, 0, 0)
 }
+
+func TestAViewTakesATrackWhileThatIsSentInItsCodec(t *testing.T) {
+	s := replay(nil)
+	s.Add(Open(Version))
+	withVP9 := func(t *signalpb.Transport) { t.VideoSlots, t.Vp9PayloadType, t.Vp9RtxPayloadType = 1, 120, 121 }
+	player, _ := joinWith(s, "player", func(t *signalpb.Transport) {
+		withVP9(t)
+		t.View, t.Vp8PayloadType, t.Vp8RtxPayloadType = &signalpb.View{}, 0, 0
+	})
+	ada, _ := joinWith(s, "ada", withVP9)
+	if code := ask(s, ada, parse(`publish{source:SOURCE_CAMERA codec:CODEC_VP8 better_codecs:CODEC_VP9 mid:"0" layers{}}`)); code != accepted || player == 0 {
+		t.Fatal(code, player)
+	}
+	shown := func() uint32 {
+		for _, entry := range s.FollowViews([]uint32{player}, nil) {
+			s.Add(entry)
+		}
+		return shownIn(s.Member(player), 0)
+	}
+	if camera := s.lastID; shown() != camera {
+		t.Error("the player is not shown her camera")
+	}
+	joinWith(s, "bob", func(t *signalpb.Transport) { t.VideoSlots = 1 })
+	if shown() != 0 {
+		t.Error("the player keeps her camera, which has changed to VP8 for Bob")
+	}
+}
