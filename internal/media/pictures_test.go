@@ -208,6 +208,40 @@ func TestAPlayersBaseLayerIndexMovesForwardAcrossACrashInAnOutage(t *testing.T) 
 	changeRateInAnOutage(t, func(t *signalpb.Transport) { t.Unsignalled = true })
 }
 
+// libwebrtc takes an index within 127 of the last for that far from it, and is safe once it is past all that it has seen.
+func TestAPlayersBaseLayerIndexSoonPassesAllThatItHadBeforeACrashInAnOutage(t *testing.T) {
+	const baseAt = 4
+	for outage := 2 * time.Second; outage <= 26*time.Second; outage += 3 * time.Second {
+		s := newStudio(t)
+		publisher, viewer := s.join(0), s.join(0, func(t *signalpb.Transport) { t.Unsignalled = true })
+		camera := publisher.publish(vp8Camera)
+		viewer.watch(0, camera)
+		film := func(length, interval time.Duration) {
+			for range length / interval {
+				payload := vp8Packet(true, camera.keyframeRequests > 0, uint16(camera.index), 0, 100)
+				payload[baseAt], camera.keyframeRequests = uint8(camera.index), 0
+				publisher.send(camera.next(rtp.Header{Timestamp: s.ticks(90), Marker: true}, payload))
+				s.wait(interval)
+			}
+		}
+		film(20*time.Second, 100*ms)
+		s.storeDown = true
+		film(outage, 50*ms)
+		before := len(viewer.from(camera))
+		s.crash(200 * ms)
+		s.storeDown = false
+		s.room.DoubtBases()
+		film(time.Second, 50*ms)
+		got, moved := viewer.from(camera), 0
+		for i := before; i < len(got); i++ {
+			moved += int(int8(got[i].Payload[baseAt] - got[i-1].Payload[baseAt]))
+		}
+		if moved <= 0 {
+			t.Errorf("after an outage of %v, it has moved by %d in a second", outage, moved)
+		}
+	}
+}
+
 // A viewer with no gateway confirms no new SSRC.
 func TestAViewerWithNoGatewayGetsVideoAfterACrashInAnOutage(t *testing.T) {
 	s := newStudio(t)

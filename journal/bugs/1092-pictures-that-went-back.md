@@ -36,3 +36,15 @@ To leave the index out until the next keyframe should make libwebrtc forget its 
 ## The rest
 
 The picture id that went back by 1,419, and the older pictures after a kill at 720p, were fixed as bug 712. Firefox's unreadable picture after a mute, and the canvases, were not tried again.
+
+## A second keyframe for standard clients
+
+We later built the second keyframe. A successor cannot know where a player's index stands, since neither the frame rate in the outage nor the moment of the crash is logged. So no single step is sure to go forward.
+Deriving the index from the publisher's fails for the same reason: hers has run on for as long as the room had no owner.
+
+After a crash in an outage, such a slot now asks for another keyframe at once, and skips 126 there. Wherever the first step fell, the index is then past all that the receiver has seen.
+The picture is exposed only between the two keyframes, where it was for up to 128 base-layer frames, which is 17 s of a browser's camera.
+
+**Cost.** One more keyframe for each layer that a standard client watches, after such a crash.
+
+**Test.** `TestAPlayersBaseLayerIndexSoonPassesAllThatItHadBeforeACrashInAnOutage` was up to 92 behind after a second. The marked test of the first step still fails, as it must. No browser's picture was checked.

@@ -13,6 +13,8 @@ import (
 const (
 	// A slot is logged when it is maxBaseError from the prediction, and a successor goes on baseSkip beyond that.
 	maxBaseError, baseSkip = 24, 64
+	// An index that may be anywhere goes on by longestSkip at a second keyframe. A receiver would take any more for a step back.
+	longestSkip = 126
 	// confirmTimeout is how long a slot whose index is in doubt waits for its new SSRC.
 	confirmTimeout = 600 * time.Millisecond
 )
@@ -26,6 +28,8 @@ type baseLog struct {
 	next uint8
 	// skip is yet to be added, at the next keyframe. Skips that no packet shows must not add up.
 	skip uint8
+	// astray says that the next keyframe may put the index behind what its receiver has seen.
+	astray bool
 }
 
 func baseLogOf(logged *logpb.Slot) baseLog {
@@ -67,15 +71,16 @@ func (s *slot) skipBases(crashed, now time.Duration) {
 }
 
 // DoubtBases follows a crash in a store outage, through which the log could not correct its predictions.
-// Video goes on under new SSRCs, of which no receiver remembers anything. A standard client is better off without that.
+// Video goes on under new SSRCs, of which no receiver remembers anything. A standard client cannot follow that, and gets two keyframes instead.
 func (r *Room) DoubtBases() {
 	for _, m := range r.members {
-		if m.isThirdParty() {
-			continue
-		}
 		news := false
 		for s := range m.slots.video() {
-			if s.track != nil && s.track.format.Numbered && !s.unconfirmed() {
+			switch {
+			case s.track == nil || !s.track.format.Numbered:
+			case m.isThirdParty():
+				s.bases.astray = true
+			case !s.unconfirmed():
 				s.doubted = s.indexes.Reserve() != s.indexes.SSRC()
 				s.stop()
 				news = news || s.doubted
@@ -84,6 +89,14 @@ func (r *Room) DoubtBases() {
 		if news {
 			r.host.ChangingSSRCs(m)
 		}
+	}
+}
+
+// recoverBase follows a slot's start at a keyframe. If its index was astray, the slot asks for another, at which that passes all that its receiver can have seen.
+func (s *slot) recoverBase() {
+	if s.bases.astray {
+		s.bases.astray, s.bases.skip, s.stuck = false, longestSkip, true
+		s.track.wait()
 	}
 }
 

@@ -157,6 +157,7 @@ func (s *slot) pump(now time.Duration) {
 			s.begin(l, key, now)
 			s.keyLayer, s.keyIndex, s.keyAt, s.stuck, s.abandoned = l, key.Index, now, false, false
 			s.keyCaptured, s.movedLate, s.refusedRepair = key.Captured, false, false
+			s.recoverBase()
 			if key.parameterSets != nil {
 				s.sendParameterSets(key, now)
 			}
