@@ -14,11 +14,13 @@ type Takeover struct {
 	Claimed time.Duration
 	// Proof shows that earlier owners were replaced. Only a crash has one.
 	Proof []byte
-	// AfterOutage says that a store outage has only just ended. Clients may then
-	// know more of their streams than the log does. Each is nominated only at its Peer.ResumeSequence
-	// or Peer.RenewAll, unless a drain handed it over.
-	AfterOutage bool
+	// AfterOutage says that a store outage has only just ended, and Uninformed that this worker is too new to know whether one has.
+	AfterOutage, Uninformed bool
 }
+
+// InDoubt reports that clients may know more of their streams than the log does. Each is then
+// nominated only at its Peer.ResumeSequence or Peer.RenewAll, unless a drain handed it over.
+func (t Takeover) InDoubt() bool { return t.AfterOutage || t.Uninformed }
 
 // Nominate moves the clients that have checked this worker as their standby, and those behind relays. It follows Start.
 func (r *Room) Nominate(t Takeover) { r.each(t) }
@@ -30,7 +32,7 @@ func (t Takeover) apply(part *partition) {
 	}
 	for _, p := range part.peers {
 		handedOver := t.Proof == nil && p.member != nil && p.member.Live()
-		p.inDoubt = t.AfterOutage && p.member != nil && !handedOver
+		p.inDoubt = t.InDoubt() && p.member != nil && !handedOver
 		p.announce(true)
 		p.resumeHandshake()
 	}

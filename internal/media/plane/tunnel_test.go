@@ -276,3 +276,16 @@ func TestAConfirmationOfAnEarlierOwnersSSRCRenewsItsSlot(t *testing.T) {
 		t.Errorf("she has named %v, and the slots wait for %v", known, renewed)
 	}
 }
+
+func TestAWorkerThatIsTooNewToKnowOfAnOutageWaitsForAResume(t *testing.T) {
+	d := takeOverTunnel(Takeover{Proof: []byte("proof"), Uninformed: true}, restoreKeys)
+	d.receive(d.header())
+	if d.peer.handle.Reached() {
+		t.Error("the client is served before her resume")
+	}
+	d.peer.resumeSequence(0)
+	d.receive(d.header())
+	if !d.peer.handle.Reached() {
+		t.Error("the client is not served after her resume")
+	}
+}

@@ -24,3 +24,24 @@ func TestAnOutageCastsDoubtOnlyOnMeetingsThatItMet(t *testing.T) {
 		}
 	}
 }
+
+func TestANewWorkerDoubtsTheLogOfAnOwnerThatItHasNotSeenOutliveItsStart(t *testing.T) {
+	const second = time.Second
+	var o outage
+	o.note(true, 100*second)
+	o.note(true, 101*second)
+	for _, c := range []struct {
+		started, crashed, now time.Duration
+		want                  bool
+	}{
+		{0, 99 * second, 103 * second, true},
+		{0, 102 * second, 103 * second, false},
+		{0, 0, 103 * second, true},
+		{0, 0, 120 * second, false},
+		{100*second + 1, 0, 103 * second, false},
+	} {
+		if got := o.mayHaveMissed(c.started, c.crashed, c.crashed != 0, c.now); got != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}

@@ -19,7 +19,7 @@ const renewalSpacing, renewalSpan = 100 * time.Millisecond, 2 * time.Second
 // renewUnresumed runs at each tick. After a store outage a successor sends nobody anything until her resume, which may never come.
 func (t *transports) renewUnresumed() {
 	wait := t.since + postAfter - t.clock()
-	if !t.afterOutage || wait < -renewalSpan {
+	if !t.inDoubt || wait < -renewalSpan {
 		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(t.people)) {

@@ -75,14 +75,26 @@ func (o *Owner) restore(keyring *keyring, drained bool) {
 	o.guestList.show(o.state.Guests())
 }
 
+// arrival says how the room has come here.
+func (o *Owner) arrival() plane.Takeover {
+	outages, started, now := &o.host.outages[o.shard], o.state.Started()-o.offset, o.host.Now()
+	arrival := plane.Takeover{Claimed: claimedAt(o.claim), Proof: o.transports.proof, AfterOutage: outages.met(started, now)}
+	if arrival.Proof != nil {
+		crashed := arrival.Claimed - time.Duration(o.claim.SilenceUs)*time.Microsecond - o.offset
+		known := o.claim.SilenceUs != 0 && o.claim.OutageUs == 0
+		arrival.Uninformed = outages.mayHaveMissed(started, crashed, known, now)
+	}
+	return arrival
+}
+
 // begin starts the media, and with that the clients are told.
 func (o *Owner) begin() {
 	for _, r := range o.media.Start() {
 		p := o.people[r.Peer.ID]
 		p.ssrcs, p.confirm = r.SSRCs, r.Confirm
 	}
-	o.transports.afterOutage = o.host.outages[o.shard].met(o.state.Started()-o.offset, o.host.Now())
-	arrival := plane.Takeover{Claimed: claimedAt(o.claim), Proof: o.transports.proof, AfterOutage: o.transports.afterOutage}
+	arrival := o.arrival()
+	o.transports.inDoubt = arrival.InDoubt()
 	if !arrival.AfterOutage {
 		o.attendance.inheritAbsences() // The log has nobody's return during an outage.
 		o.meeting.inheritWait()
