@@ -38,9 +38,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := folder.Create(ctx, name, bytes.NewReader(file.Bytes()), int64(file.Len())); errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%s exists, and a backup replaces no file", c.To)
-	} else if err != nil {
+	if err := storeBackup(ctx, folder, name, file.Bytes()); err != nil {
 		return err
 	}
 	if err := c.call(ctx, http.MethodPost, admin.BackupStoredPath, nil, new(adminpb.BackupStored)); err != nil {
@@ -50,6 +48,21 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		row("Stored", folder.Location(name))
 		showContents(row, contents)
 	})
+}
+
+// storeBackup looks for the file first, since some buckets ignore the condition of a write. A key that may only write cannot look.
+func storeBackup(ctx context.Context, folder storage.Storage, name string, content []byte) error {
+	exists := fmt.Errorf("%s exists, and a backup replaces no file", folder.Location(name))
+	if _, err := folder.Size(ctx, name); err == nil {
+		return exists
+	}
+	if err := folder.Create(ctx, name, bytes.NewReader(content), int64(len(content))); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if stored, _ := folder.Read(ctx, name); !bytes.Equal(stored, content) { // A try whose answer was lost may have written it.
+		return exists
+	}
+	return nil
 }
 
 func showContents(row func(...any), contents *adminpb.BackupContents) {

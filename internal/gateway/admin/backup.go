@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,7 +41,7 @@ const binaryType = "application/x-protobuf"
 func (c *call) takesBinary() bool { return isBulky(c.URL.Path) && c.Header.Get("Accept") == binaryType }
 
 const (
-	// A part has the removals of logsInPart logs, of which logsAtOnce are read at a time.
+	// A part has the removals of up to logsInPart logs, of which logsAtOnce are read at a time.
 	logsInPart, logsAtOnce = 256, 4
 	// removalsInRoom keeps each BackupRoom well within the body of a call.
 	removalsInRoom = 100
@@ -123,23 +125,47 @@ func (c *call) backUpLogs(page backupPage, into *adminpb.BackupPart) (next backu
 	if err != nil {
 		return next, err
 	}
-	logs := slices.DeleteFunc(reply.GetShard().GetRooms(), func(r *clusterpb.RoomStatus) bool { return r.GetRoom() <= page.from })
-	next = backupPage{shard: page.shard + 1}
-	if len(logs) > logsInPart {
-		logs = logs[:logsInPart]
-		next = backupPage{shard: page.shard, inLogs: true, from: logs[logsInPart-1].GetRoom()}
+	var logs []string
+	for _, log := range reply.GetShard().GetRooms() {
+		if log.GetRoom() > page.from {
+			logs = append(logs, log.GetRoom())
+		}
 	}
-	found, reads := make([][]*adminpb.BackupRoom, len(logs)), new(errgroup.Group)
+	found, err := readInTime(logs[:min(len(logs), logsInPart)], c.removalsOf)
+	into.Rooms = slices.Concat(found...)
+	if err != nil || len(found) == len(logs) {
+		return backupPage{shard: page.shard + 1}, err
+	}
+	return backupPage{shard: page.shard, inLogs: true, from: logs[len(found)-1]}, nil
+}
+
+// readInTime returns what it has read of the first logs, up to one that fails, or until half of a call's time has gone.
+// It fails only if that is none, so every call makes progress however far off the store is.
+func readInTime(logs []string, read func(string) ([]*adminpb.BackupRoom, error)) ([][]*adminpb.BackupRoom, error) {
+	found, failures := make([][]*adminpb.BackupRoom, len(logs)), make([]error, len(logs))
+	reads, going := errgroup.WithContext(context.Background())
 	reads.SetLimit(logsAtOnce)
+	began := time.Now()
 	for i, log := range logs {
-		reads.Go(func() (err error) {
-			found[i], err = c.removalsOf(log.GetRoom())
-			return err
+		failed := going.Err() != nil
+		reads.Go(func() error {
+			if failed || time.Since(began) > callTimeout/2 {
+				failures[i] = context.DeadlineExceeded
+				return nil
+			}
+			found[i], failures[i] = read(log)
+			return failures[i]
 		})
 	}
-	err = reads.Wait()
-	into.Rooms = slices.Concat(found...)
-	return next, err
+	err := reads.Wait()
+	switch first := slices.IndexFunc(failures, func(err error) bool { return err != nil }); first {
+	case -1:
+		return found, nil
+	case 0:
+		return nil, cmp.Or(err, failures[0])
+	default:
+		return found[:first], nil
+	}
 }
 
 func (c *call) removalsOf(name string) (rooms []*adminpb.BackupRoom, err error) {

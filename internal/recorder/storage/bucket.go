@@ -46,7 +46,7 @@ type Bucket struct {
 func NewBucket(cfg BucketConfig) (*Bucket, error) {
 	keys := credentials.NewEnvAWS()
 	if cfg.CredentialsFile != "" {
-		keys = credentials.NewFileAWSCredentials(cfg.CredentialsFile, "default")
+		keys = newKeyFile(cfg.CredentialsFile)
 	}
 	// A parser's error would quote the file's line.
 	if found, _ := keys.GetWithContext(nil); found.AccessKeyID == "" || found.SecretAccessKey == "" {
