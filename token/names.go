@@ -12,7 +12,7 @@ import (
 const audience = "lantern"
 
 var (
-	claimNames = []string{"sub", "aud", "exp", "nbf", "iat", "room", "name", "attributes", "editable_attributes", "grants", "move_to", "expected_size"}
+	claimNames = []string{"sub", "aud", "exp", "nbf", "iat", "room", "name", "attributes", "editable_attributes", "grants", "move_to", "expected_size", "lantern_recorder"}
 	grantNames = []string{"publish", "subscribe", "message", "microphone", "camera", "screen", "hidden", "wait", "moderate", "full_feed", "admin"}
 )
 

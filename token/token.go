@@ -93,6 +93,8 @@ type Claims struct {
 	MoveTo []string `json:"move_to,omitempty"`
 	// ExpectedSize is how many people the room should get. It helps to place a new room.
 	ExpectedSize uint32 `json:"expected_size,omitempty"`
+	// Recorder is the version of the `lantern recorder` that has signed the token for itself. Apps leave it out.
+	Recorder uint32 `json:"lantern_recorder,omitempty"`
 	// Expires is required. It bounds when the holder may join, not how long the call lasts.
 	Expires time.Time `json:"-"`
 	// Issued is when the token was made; Sign takes the present if it is zero.

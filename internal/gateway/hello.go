@@ -93,6 +93,9 @@ func (c *client) join(m *signalpb.Join) (name string, hello session.Hello, probl
 	if problem := c.checkHello(p.room, m.GetSecret()); problem != nil {
 		return "", hello, problem
 	}
+	if problem := c.checkRole(m, p); problem != nil {
+		return "", hello, problem
+	}
 	if err := room.CheckJoin(admission.Participant, m.GetTransport()); err != nil {
 		return "", hello, session.Failure(signalpb.Error_CODE_INVALID, "%v", err)
 	}
@@ -195,20 +198,22 @@ func (c *client) enter(name string, hello session.Hello, recipient session.Clien
 	return problem
 }
 
-func (g *gateway) verify(signed string) (token.Claims, error) { return g.verifyAt(signed, time.Now()) }
-
-// verifyAnyAge also takes a token that has expired, and then says so.
-func (g *gateway) verifyAnyAge(signed string) (claims token.Claims, expiry *token.ExpiredError, err error) {
-	claims, err = g.verify(signed)
-	expiry, expired := errors.AsType[*token.ExpiredError](err)
-	if expired {
-		claims, err = g.verifyAt(signed, expiry.At.Add(-time.Microsecond))
-	}
-	return claims, expiry, err
+func (g *gateway) verify(signed string) (token.Claims, error) {
+	return token.Verify(g.tokenKeys(), signed, time.Now())
 }
 
-func (g *gateway) verifyAt(signed string, at time.Time) (token.Claims, error) {
-	return token.Verify(g.tokenKeys(), signed, at)
+func (g *gateway) verifyAnyAge(signed string) (token.Claims, *token.ExpiredError, error) {
+	return verifyAnyAge(g.tokenKeys(), signed)
+}
+
+// verifyAnyAge also takes a token that has expired, and then says so.
+func verifyAnyAge(keys []token.Key, signed string) (claims token.Claims, expiry *token.ExpiredError, err error) {
+	claims, err = token.Verify(keys, signed, time.Now())
+	expiry, expired := errors.AsType[*token.ExpiredError](err)
+	if expired {
+		claims, err = token.Verify(keys, signed, expiry.At.Add(-time.Microsecond))
+	}
+	return claims, expiry, err
 }
 
 func (g *gateway) tokenKeys() []token.Key { return g.credentials.VerifyingKeys() }

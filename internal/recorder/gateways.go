@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/gateway/admin"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/token"
 )
@@ -46,7 +47,7 @@ func (g *gateways) sign(claims token.Claims) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	claims.Expires = time.Now().Add(tokenLifetime)
+	claims.Expires, claims.Recorder = time.Now().Add(tokenLifetime), version.Current
 	return token.Sign(key, claims)
 }
 
@@ -55,7 +56,7 @@ const hedgeAfter = 500 * time.Millisecond
 
 // call returns the first good answer to a request that is safe to repeat.
 func call[Answer proto.Message](ctx context.Context, g *gateways, method, path string, in proto.Message, empty Answer) (Answer, error) {
-	signed, err := g.sign(token.Claims{AllRooms: true, Identity: "recorder " + g.Name, Grants: token.Grants{Admin: true}})
+	signed, err := g.sign(token.Claims{AllRooms: true, Identity: admin.RecorderTitle + g.Name, Grants: token.Grants{Admin: true}})
 	if err != nil {
 		return empty, err
 	}

@@ -1,10 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -19,7 +22,27 @@ const (
 // vacancyTimeout keeps one slow shard from holding up the others' vacancies.
 const vacancyTimeout = time.Second
 
+// RecorderTitle and its name are the identity with which a recorder calls those.
+const RecorderTitle = "recorder "
+
+// checkRecorder refuses a recorder that is older than the cluster's version, since it would overlook what is new in its assignments.
+// While an upgrade is unfinished it names such a recorder to the first shard, which recorders have no link to.
+func (c *call) checkRecorder() error {
+	name, build := c.claims.Identity, max(c.claims.Recorder, version.RecorderClaim-1)
+	switch committed := c.Store.Version(0); {
+	case !strings.HasPrefix(name, RecorderTitle), build >= version.Current:
+	case build < committed:
+		return refusal(signalpb.Error_CODE_CONFLICT, "%s is too old for this cluster, which has version %d: replace its build with one as new as the store's", name, committed)
+	default:
+		c.Store.Send(0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Inspect{Inspect: &clusterpb.Inspect{OlderRecorder: name}}})
+	}
+	return nil
+}
+
 func (c *call) listVacancies() (*adminpb.Vacancies, error) {
+	if err := c.checkRecorder(); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(c.Context(), vacancyTimeout)
 	defer cancel()
 	c.Request = c.WithContext(ctx)
@@ -38,7 +61,7 @@ func (c *call) takeReport() (*adminpb.Assignment, error) {
 	if err := c.decode(&report); err != nil {
 		return nil, err
 	}
-	if err := c.enter(report.GetRoom()); err != nil {
+	if err := cmp.Or(c.checkRecorder(), c.enter(report.GetRoom())); err != nil {
 		return nil, err
 	}
 	if report.GetHolder() == 0 {

@@ -19,7 +19,6 @@ import (
 
 	"github.com/lanternwork/lantern/internal/bearer"
 	"github.com/lanternwork/lantern/internal/livekit/access"
-	"github.com/lanternwork/lantern/internal/livekit/model"
 	"github.com/lanternwork/lantern/internal/room/summary"
 	"github.com/lanternwork/lantern/internal/sdp"
 	"github.com/lanternwork/lantern/proto/livekitpb"
@@ -93,8 +92,6 @@ func (s *Server) readHello(r *http.Request) (*hello, error) {
 		return nil, refuse(signalpb.Error_CODE_UNAUTHENTICATED, "%v", err)
 	case !h.claims.Video.RoomJoin || h.claims.Video.Room == "" || h.claims.Subject == "":
 		return nil, refuse(signalpb.Error_CODE_UNAUTHENTICATED, "a token that joins needs an identity, a room and the grant roomJoin")
-	case model.IsReceiver(h.claims.Subject):
-		return nil, refuse(signalpb.Error_CODE_FORBIDDEN, "this identity is reserved")
 	}
 	if h.Hello, err = parseHello(query); err != nil {
 		return nil, refuse(signalpb.Error_CODE_INVALID, "the URL's parameters cannot be read: %v", err)

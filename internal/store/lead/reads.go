@@ -48,12 +48,17 @@ func (t *Term) describe() *clusterpb.Shard {
 	shard, header := t.cfg.Describe(), t.table.Header()
 	shard.Era, shard.Version = header.Era, header.Version()
 	shard.List, shard.Seal, shard.Floor = header.List(), header.Seal, header.Floor
+	shard.Older = t.olderServers(shard)
 	shard.OfferedList = t.offeredList()
 	return shard
 }
 
 // inspect answers an Inspect.
 func (t *Term) inspect(r *round, c call, reply *clusterpb.Reply, rooms func() []*clusterpb.RoomStatus) {
+	if name := c.request.GetInspect().GetOlderRecorder(); name != "" {
+		t.olderRecorders[name] = t.now // Its gateway waits for no answer.
+		return
+	}
 	if c.request.GetInspect().GetVacancies() {
 		if searches := c.request.GetInspect().GetAgentSearches(); len(searches) > 0 {
 			reply.Shard = &clusterpb.Shard{AgentVacancies: t.agents.take(t.now, searches)}

@@ -2,8 +2,24 @@ package lead
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
 )
+
+// recorderSilence is how long after its last call a recorder stops holding up an upgrade.
+const recorderSilence = 5 * time.Second
+
+// olderServers adds the recorders to those that the leader knows by their links.
+func (t *Term) olderServers(described *clusterpb.Shard) []string {
+	maps.DeleteFunc(t.olderRecorders, func(_ string, heard time.Time) bool {
+		return t.now.Sub(heard) > recorderSilence || t.table.Header().Upgraded()
+	})
+	return append(described.GetOlder(), slices.Sorted(maps.Keys(t.olderRecorders))...)
+}
 
 // finishUpgrade commits the shard to this build's version, or says why it cannot.
 func (t *Term) finishUpgrade() error {
@@ -11,7 +27,7 @@ func (t *Term) finishUpgrade() error {
 	if header.Upgraded() {
 		return nil
 	}
-	if older := t.cfg.Describe().GetOlder(); len(older) > 0 {
+	if older := t.olderServers(t.cfg.Describe()); len(older) > 0 {
 		return fmt.Errorf("these have yet to be upgraded: %s", strings.Join(older, ", "))
 	}
 	header.Upgrade()
