@@ -28,7 +28,7 @@ type bots struct {
 	people  people
 	// signs are by holder.
 	signs map[uint64]*botSigns
-	// offered and eagerUntil are on the room's clock.
+	// offered has when each job was last offered. That and eagerUntil are on the room's clock.
 	offered    map[agents.Key]time.Duration
 	eagerUntil time.Duration
 	// mentioned is how many kinds of agent the last tick has asked for.
@@ -59,8 +59,11 @@ func (b *bots) report(report *clusterpb.AgentReport, answer func(*clusterpb.From
 	b.journal.after(func() { answer(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_AgentAnswer{AgentAnswer: reply}}) })
 }
 
+// offer begins with the jobs that have waited longest since their last offer. The owner hears of no refusal, and a server may refuse some for ever.
 func (b *bots) offer(kind *clusterpb.AgentKind) (offers []*clusterpb.JobOffer) {
-	for _, v := range b.vacancies(true) {
+	vacancies := b.vacancies(true)
+	slices.SortStableFunc(vacancies, func(v, w agents.Vacancy) int { return cmp.Compare(b.offered[v.Key()], b.offered[w.Key()]) })
+	for _, v := range vacancies {
 		if len(offers) < offersAtOnce && kindOf(v) == (agentKind{kind.Agent, kind.Deployment, kind.Type}) && !b.onOffer(v) {
 			b.offered[v.Key()] = b.clock()
 			offers = append(offers, &clusterpb.JobOffer{Dispatch: v.Dispatch, Job: v.Next(), Subject: v.Subject, Tracks: b.state.TracksOf(v.Subject.GetId())})
@@ -144,9 +147,10 @@ func (b *bots) note(entry *logpb.Entry) {
 // tick must be called only while the store is up.
 func (b *bots) tick(now time.Duration) {
 	b.judge(now)
-	maps.DeleteFunc(b.offered, func(_ agents.Key, at time.Duration) bool { return now-at >= offerLasts })
+	vacancies := b.vacancies(b.hasAutomaticAgent())
+	b.forgetOffers(vacancies)
 	var kinds []agentKind
-	for _, v := range b.vacancies(b.hasAutomaticAgent()) {
+	for _, v := range vacancies {
 		if kind := kindOf(v); !slices.Contains(kinds, kind) && !b.onOffer(v) {
 			kinds = append(kinds, kind)
 			vacancy := &clusterpb.AgentVacancy{Room: b.name, Kind: &clusterpb.AgentKind{Agent: kind.agent, Deployment: kind.deployment, Type: kind.jobType}}
@@ -160,6 +164,18 @@ func (b *bots) tick(now time.Duration) {
 	if b.mentioned > 0 && now < b.eagerUntil {
 		b.tickWithin(holderTick)
 	}
+}
+
+// forgetOffers keeps those that are open, and the lapsed ones of some jobs.
+func (b *bots) forgetOffers(vacancies []agents.Vacancy) {
+	if len(b.offered) == 0 {
+		return
+	}
+	vacant := map[agents.Key]bool{}
+	for _, v := range vacancies {
+		vacant[v.Key()] = true
+	}
+	maps.DeleteFunc(b.offered, func(key agents.Key, at time.Duration) bool { return !vacant[key] && b.clock()-at >= offerLasts })
 }
 
 // judge follows the holders' signs of life. A silent bot that is in the room keeps its job until another has been found.
