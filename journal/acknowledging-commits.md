@@ -30,7 +30,7 @@ A planned handover goes the same way, and only adds the chunks in hand, to spare
 and only if it lies before the first lossy chunk that came here. If the next SSN then shows a loss, or a gap holds reliable chunks up for two minutes, she must join again. Logging lossy chunks too would be exact, but would cost commits at every loss.
 The other is that a chunk which the client [keeps repeating](bugs/3140-a-large-lossy-packet-stalled-a-successor.md) is its oldest.
 
-No chunk waits for more than two minutes, or [Firefox would end her call](bugs/2663-a-long-outage-ended-firefoxs-call.md).
+In a long outage a few chunks are kept in her token instead, and acknowledged, or [Firefox would end her call](bugs/2663-a-long-outage-ended-firefoxs-call.md).
 
 Chromium sends four packets for each SACK, and widens its window by one. So a commit is reported in steps of two chunks, and beyond a gap in steps of one, since three reports start a retransmission.
 

@@ -10,8 +10,6 @@ const (
 	maxGaps = 128
 	// A SACK that would pass over a chunk which is not safe waits for that for up to maxHold, as RFC 9260 section 6.2 allows.
 	maxHold = 150 * time.Millisecond
-	// maxWithheld is well within the six minutes after which Firefox, like RFC 9260 section 8.1, gives an association up.
-	maxWithheld = 2 * time.Minute
 )
 
 // acknowledger says when a SACK is due.
@@ -66,17 +64,6 @@ func (r *receiver) secure(c *arrival, out *packer) {
 		r.acks.unpaced++
 	}
 	r.keepPace(out)
-}
-
-// relent lets chunks be acknowledged that have waited for too long, though a crash may now lose them.
-func (r *receiver) relent(now time.Time, out *packer) {
-	for _, list := range [][]*arrival{r.held, r.early} {
-		for _, c := range list {
-			if now.Sub(c.at) >= maxWithheld {
-				r.secure(c, out)
-			}
-		}
-	}
 }
 
 // sack reports all that has come and is safe.

@@ -8,7 +8,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -36,6 +35,8 @@ type Config struct {
 	Lossy string
 	// MaxMessage bounds what the client may send. A larger message ends the association.
 	MaxMessage int
+	// Random draws the association's tag and its first TSN.
+	Random func() uint32
 	// Write sends a packet, and may keep it.
 	Write func(packet []byte)
 	// ReceiveLossy takes each lossy message as it comes. All others wait to be read.
@@ -66,9 +67,9 @@ type Association struct {
 
 // New returns an association that waits for its client.
 func New(cfg Config) *Association {
-	first := rand.Uint32()
+	first := cfg.Random()
 	return &Association{
-		cfg: cfg, ownTag: rand.Uint32() | 1, out: newSender(first), promised: first, packets: packer{write: cfg.Write},
+		cfg: cfg, ownTag: cfg.Random() | 1, out: newSender(first), promised: first, packets: packer{write: cfg.Write},
 		in: receiver{acks: acknowledger{advertised: window}},
 	}
 }
@@ -92,9 +93,6 @@ func (a *Association) Receive(now time.Time, packet []byte) error {
 		}
 	}
 	err := cmp.Or(a.in.watchGap(now), a.advance())
-	if a.Stalled(now.Add(-maxWithheld)) {
-		a.in.relent(now, &a.packets)
-	}
 	a.in.keepPace(&a.packets)
 	return err
 }
@@ -345,6 +343,9 @@ func (a *Association) Receipt() Receipt { return Receipt(a.out.next() - 1) }
 
 // Delivered reports whether the client has acknowledged all that a receipt stands for.
 func (a *Association) Delivered(r Receipt) bool { return !after(uint32(r), a.out.acked) }
+
+// Sent reports whether all that a receipt stands for has been given to Write, or is in the packet that Write is being given.
+func (a *Association) Sent(r Receipt) bool { return a.Delivered(r) || !after(uint32(r), a.out.sent) }
 
 // Pending returns about how many bytes the client has yet to acknowledge.
 func (a *Association) Pending() int { return a.out.bytes }

@@ -47,9 +47,14 @@ type rig struct {
 	toServer        chan []byte
 
 	mu       sync.Mutex
-	random   *rand.Rand
 	loss     float64
 	received []string
+}
+
+// direction is one way of the path. Each has its own draws, so the order of goroutines does not decide which packets are lost.
+type direction struct {
+	random *rand.Rand
+	count  int
 }
 
 // entry is a message or some kept chunks, which commit at some time.
@@ -63,14 +68,15 @@ type entry struct {
 func play(t *testing.T, seed uint64, test func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
-		r := &rig{T: t, toClient: near, toServer: make(chan []byte, 1<<12), random: rand.New(rand.NewPCG(seed, 0))}
+		r := &rig{T: t, toClient: near, toServer: make(chan []byte, 1<<12)}
+		up, down := &direction{random: rand.New(rand.NewPCG(seed, 0))}, &direction{random: rand.New(rand.NewPCG(seed, 2))}
 		r.cfg = Config{
-			Lossy: lossy, MaxMessage: 64 << 10, ReceiveLossy: func([]byte) { r.lossies++ },
-			Write: func(packet []byte) { r.travel(func() { _, _ = near.Write(packet) }) },
+			Lossy: lossy, MaxMessage: 64 << 10, ReceiveLossy: func([]byte) { r.lossies++ }, Random: rand.New(rand.NewPCG(seed, 3)).Uint32,
+			Write: func(packet []byte) { r.travel(down, func() { _, _ = near.Write(packet) }) },
 		}
 		r.server = New(r.cfg)
 		r.server.Withholds = true
-		go r.carry()
+		go r.carry(up)
 		r.connect(far)
 		defer func() {
 			_, _ = r.client.Close(), near.Close()
@@ -80,11 +86,13 @@ func play(t *testing.T, seed uint64, test func(*rig)) {
 	})
 }
 
-func (r *rig) travel(arrive func()) {
+// travel gives each packet a nanosecond of its own, since timers of one time run in any order.
+func (r *rig) travel(way *direction, arrive func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.random.Float64() >= r.loss {
-		time.AfterFunc(oneWay+time.Duration(r.random.IntN(1000))*time.Microsecond, arrive)
+	way.count++
+	if way.random.Float64() >= r.loss {
+		time.AfterFunc(oneWay+time.Duration(way.random.IntN(1000))*time.Microsecond+time.Duration(1+way.count%999), arrive)
 	}
 }
 
@@ -94,14 +102,14 @@ func (r *rig) lose(share float64) {
 	r.loss = share
 }
 
-func (r *rig) carry() {
+func (r *rig) carry(up *direction) {
 	for {
 		packet := make([]byte, 1500)
 		n, err := r.toClient.Read(packet)
 		if err != nil {
 			return
 		}
-		r.travel(func() { r.toServer <- packet[:n] })
+		r.travel(up, func() { r.toServer <- packet[:n] })
 	}
 }
 
@@ -124,6 +132,7 @@ func (r *rig) connect(conn net.Conn) {
 	var err error
 	r.reliable, err = pion.Dial(r.client, 0, &pion.Config{Label: reliable, LoggerFactory: quiet})
 	r.check(err)
+	synctest.Wait()
 	r.lossy, err = pion.Dial(r.client, 2, &pion.Config{Label: lossy, ChannelType: pion.ChannelTypePartialReliableRexmitUnordered, LoggerFactory: quiet})
 	r.check(err)
 	go r.listen(r.reliable, true)
@@ -154,6 +163,7 @@ func (r *rig) got() []string {
 // run serves the client for a while.
 func (r *rig) run(length time.Duration) {
 	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
+		synctest.Wait()
 		for len(r.toServer) > 0 {
 			if packet := <-r.toServer; !r.down && r.err == nil {
 				r.err = r.server.Receive(time.Now(), packet)
@@ -221,6 +231,7 @@ func numbered(n, size int) string { return fmt.Sprint(n, " ", strings.Repeat(fmt
 func (r *rig) write(channel *pion.DataChannel, text string) {
 	_, err := channel.Write([]byte(text))
 	r.check(err)
+	synctest.Wait() // Otherwise pion's goroutines would decide which messages share a packet.
 }
 
 func (r *rig) expect(who string, got, want []string) {
@@ -357,6 +368,8 @@ func TestALargeLossyMessageAfterACrashHoldsNothingUp(t *testing.T) {
 	})
 }
 
+func fixed() uint32 { return 1 }
+
 // script feeds chunks to a successor whose predecessor had settled through TSN 10, before the reliable message 4.
 type script struct {
 	*testing.T
@@ -375,7 +388,7 @@ func newScript(t *testing.T) *script {
 		}
 	}
 	state := &livekitpb.Association{OwnTag: 1, Received: 10, Settled: uint64(markAt(10, 4)), Channels: []*channel{{Label: reliable}, {Stream: 2, Label: lossy}}}
-	s.Association = Restore(s.now, Config{Lossy: lossy, MaxMessage: 1 << 16, Write: write, ReceiveLossy: func([]byte) {}}, state)
+	s.Association = Restore(s.now, Config{Lossy: lossy, Random: fixed, MaxMessage: 1 << 16, Write: write, ReceiveLossy: func([]byte) {}}, state)
 	s.Withholds = true
 	if err := s.Resume(); err != nil {
 		t.Fatal(err)
@@ -577,7 +590,7 @@ func FuzzReceive(f *testing.F) {
 	f.Add(slices.Concat(appendItem(nil, typeSack<<8, words(9, 100, 1<<16, 2<<16|3)), []byte{0xff}, appendItem(nil, typeForward<<8, words(5))), false)
 	f.Add(appendItem(nil, typeReconfig<<8, appendItem(nil, paramReset, words(1, 2, 3, 0))), true)
 	f.Fuzz(func(t *testing.T, input []byte, exact bool) {
-		cfg := Config{Lossy: lossy, MaxMessage: 100, Write: func([]byte) {}, ReceiveLossy: func([]byte) {}}
+		cfg := Config{Lossy: lossy, Random: fixed, MaxMessage: 100, Write: func([]byte) {}, ReceiveLossy: func([]byte) {}}
 		a := Restore(time.Now(), cfg, &livekitpb.Association{OwnTag: 1, PeerTag: 2, NextTsn: 10, Exact: exact, Channels: []*channel{{Label: reliable}, {Stream: 2, Label: lossy}}})
 		now := time.Now()
 		for chunks := range bytes.SplitSeq(input, []byte{0xff}) {
@@ -611,27 +624,17 @@ func FuzzReceive(f *testing.F) {
 	})
 }
 
-func TestALongOutageDoesNotUseUpTheClientsTimeout(t *testing.T) {
+func TestALongOutageAcknowledgesNothingUnsafe(t *testing.T) {
 	play(t, 1, func(r *rig) {
-		sent := []string{numbered(0, 5), numbered(1, 2000)}
+		summary, sent := r.server.Summary(), []string{numbered(0, 5), numbered(1, 2000)}
 		r.unsafe = true
 		for _, text := range sent {
 			r.write(r.reliable, text)
 		}
-		r.run(110 * time.Second)
-		if r.client.BufferedAmount() < 2000 {
-			r.Fatal("what has not committed was acknowledged early")
-		}
-		r.run(time.Minute)
-		if waiting := r.client.BufferedAmount(); waiting > 0 {
-			r.Errorf("%d bytes have no acknowledgement after 170 s", waiting)
-		}
-		r.unsafe = false
-		r.run(time.Second)
-		r.succeed(r.server.Summary())
-		sent = append(sent, numbered(2, 5))
-		r.write(r.reliable, sent[2])
-		r.run(5 * time.Second)
+		r.run(5 * time.Minute)
+		r.asked, r.unsafe = nil, false
+		r.succeed(summary)
+		r.run(10 * time.Second)
 		r.expect("the server", r.read, sent)
 	})
 }

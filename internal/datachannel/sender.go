@@ -42,6 +42,8 @@ type sender struct {
 	acked uint32
 	queue []outgoing
 	bytes int
+	// sent is the last TSN that has been sent. Chunks are first sent in order.
+	sent uint32
 
 	peerWindow, congestion, threshold, grown int
 	// The congestion window does not change again until the TSN recovery is acknowledged.
@@ -57,7 +59,7 @@ type sender struct {
 }
 
 func newSender(next uint32) sender {
-	return sender{acked: next - 1, peerWindow: window, congestion: firstWindow, threshold: 1 << 30}
+	return sender{acked: next - 1, sent: next - 1, peerWindow: window, congestion: firstWindow, threshold: 1 << 30}
 }
 
 func (s *sender) next() uint32 { return s.acked + uint32(len(s.queue)) + 1 }
@@ -214,6 +216,9 @@ func (s *sender) transmit(now time.Time, skipped []byte, out *packer) {
 			break
 		}
 		out.add(typeData, byte(o.Flags), words(o.Tsn, o.Stream<<16|o.Ssn, o.Protocol), o.Data)
+		if o.sends == 0 {
+			s.sent = o.Tsn
+		}
 		o.flight, o.sends, o.sent, flown, s.rushed = flying, o.sends+1, now, then, false
 	}
 	s.rushed = false

@@ -60,6 +60,10 @@ func (d delegated) SendDTLS(epoch uint64, m *clusterpb.Dtls) {
 	d.client.room.Load().do(func(time.Time, *session.Room) { d.client.session.SendDTLS(epoch, m) })
 }
 
+func (d delegated) HasRead(position uint64) {
+	d.client.room.Load().do(func(time.Time, *session.Room) { d.client.session.HasRead(position) })
+}
+
 func (d delegated) Charge(size int) time.Duration {
 	sender, now := d.client.sender, time.Now()
 	if size >= costBytes && sender.files.AllowN(now, size) {

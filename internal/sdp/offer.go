@@ -22,8 +22,8 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// maxSections is above a participant's slots and tracks together, and maxAttributes twice what a browser has in one.
-const maxSections, maxAttributes = 128, 600
+// maxSections is above a participant's slots, tracks and idle sections together, and maxAttributes twice what a browser has in one.
+const maxSections, maxAttributes = 256, 600
 
 // Offer is a client's offer of one bundled transport.
 type Offer struct {

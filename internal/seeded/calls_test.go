@@ -5,8 +5,10 @@ package seeded
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -133,4 +135,38 @@ func TestAMoveWaitsForTheMoversGatewayButNotForEver(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnOwnerRecallsHowFarHerMessagesHaveComeByTheLastDatagram(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		ada := d.joinWithGatewayDTLS("ada")
+		recalledAfter := func(acknowledged, sent uint64) string {
+			ada.sendDTLS(&clusterpb.Dtls{Kind: &clusterpb.Dtls_Datagram{Datagram: []byte("x")}, AcknowledgedThrough: acknowledged, SentThrough: sent})
+			d.w.Run(time.Second)
+			ada.sendDTLS(&clusterpb.Dtls{Kind: &clusterpb.Dtls_Recall{Recall: true}})
+			recalled := ada.ofCalls[len(ada.ofCalls)-1].GetRecalled()
+			return fmt.Sprint(recalled.AcknowledgedThrough, recalled.SentThrough, recalled.SentAgeMs/1000)
+		}
+		expect(t, "after a packet", recalledAfter(4, 5), "4 5 1")
+		expect(t, "after its acknowledgement", recalledAfter(5, 5), "5 5 2")
+		expect(t, "once a gateway of the last release has her call", recalledAfter(0, 0), "0 0 1")
+	})
+}
+
+func TestARejoinWhoseKeysHaveCommittedBarsNoSecondTry(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.host()
+		first := d.joinWithGatewayDTLS("ada").attached
+		rejoin := func() *deskSession {
+			d.w.Run(time.Second)
+			admission := d.admission("ada")
+			admission.Transport.GatewayDtls, admission.Previous = true, &signalpb.PreviousStay{Life: first.Life, Participant: first.Participant}
+			return d.join(admission)
+		}
+		rejoin().sendKeys()
+		expect(t, "the refusal of her second try", rejoin().closed.GetMessage(), "")
+		d.w.Run(time.Second)
+		d.joinWithGatewayDTLS("ada").sendKeys()
+		expect(t, "that of a third, after another device's join", rejoin().closed.GetMessage(), joining.JoinedElsewhere().Message)
+	})
 }

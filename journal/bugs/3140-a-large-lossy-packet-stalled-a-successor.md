@@ -27,3 +27,7 @@ That is not done behind a reliable chunk, within a reliable message, or beyond w
 
 `TestALargeLossyMessageAfterACrashHoldsNothingUp` stalled in every run before the fix. `TestARepeatedChunkPlacesASuccessorUnlessTheGapMayHoldAReliableOne` has the limits. The test that failed in CI is unchanged.
 Afterwards its seed passed 890 runs with the race detector, and 3,500 fresh seeds passed without. So did 11,000 seeds of a throwaway variant with up to 15% loss and lossy messages of 9 KB.
+
+**The test's seeds** did not fix what it drew. Since then the server's tag and first TSN come from the seed, each direction of the path has its own draws, no two packets arrive at one time, and the test waits for pion's goroutines after each write.
+pion's own tag and first TSN cannot be set, and matter only where a TSN wraps around. The test has no DTLS, and so no nonce.
+In six runs, 22 of the 24 seeds sent every packet at the same time. The other two had two variants each, which we did not trace.

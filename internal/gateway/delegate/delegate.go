@@ -21,8 +21,9 @@ import (
 // Session stands where a client's connection would. Any goroutine may call it.
 type Session interface {
 	Send(*signalpb.ClientMessage)
-	// SendDTLS is that of [session.Session].
+	// SendDTLS and HasRead are those of [session.Session].
 	SendDTLS(epoch uint64, m *clusterpb.Dtls)
+	HasRead(position uint64)
 	// Charge counts a message from the participant's own client against her limits, or returns how long
 	// that must wait before it asks again.
 	Charge(size int) (pause time.Duration)

@@ -21,6 +21,14 @@ func (d *Delegate) ResumptionAt(position uint64) *signalpb.Resume {
 	return resume
 }
 
+// KeepFeedAfter has the owner keep the feed from the position at which a successor would resume.
+func (d *Delegate) KeepFeedAfter(position uint64) { d.session.HasRead(position) }
+
+// SendData is SendDTLS for a datagram of the data channels. It says how far her messages have come, which a successor can recall.
+func (d *Delegate) SendData(datagram []byte, acknowledged, sent uint64) {
+	d.session.SendDTLS(0, &clusterpb.Dtls{Kind: &clusterpb.Dtls_Datagram{Datagram: datagram}, AcknowledgedThrough: acknowledged, SentThrough: sent})
+}
+
 // Recall asks the owner for a Recalled. That may be dropped.
 func (d *Delegate) Recall() {
 	d.session.SendDTLS(0, &clusterpb.Dtls{Kind: &clusterpb.Dtls_Recall{Recall: true}})

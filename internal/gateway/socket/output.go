@@ -55,8 +55,9 @@ type output struct {
 	backlog, maxBacklog int
 	// pongs answer Ping frames, and leave ahead of the queue.
 	pongs [][]byte
-	// pinged is to be called at the answer to the last Ping frame, or is nil.
-	pinged func()
+	// pinged has what to call at the answer to each open Ping frame. Those are numbered, up to lastPing.
+	pinged   []func()
+	lastPing uint64
 	// part and then rest are what remains of a frame that has begun to leave.
 	part []byte
 	rest [][]byte

@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -36,25 +37,37 @@ func (s *Socket) pong(payload []byte) {
 	}
 }
 
-// Ping sends a Ping frame. The next Pong frame has answered called, which must not block.
+// Ping sends a Ping frame behind all that is queued. Its Pong frame, or a later one's, has answered called, which must not block.
 func (s *Socket) Ping(answered func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if o := &s.output; o.admit() {
-		o.pinged = answered
-		o.push(item{op: ws.OpPing})
+		o.pinged, o.lastPing = append(o.pinged, answered), o.lastPing+1
+		o.push(item{op: ws.OpPing, head: binary.BigEndian.AppendUint64(nil, o.lastPing)})
 		s.flushLocked(tick.Prompt)
 	}
 }
 
-func (s *Socket) takePong() {
-	s.mu.Lock()
-	answered := s.output.pinged
-	s.output.pinged = nil
-	s.mu.Unlock()
-	if answered != nil {
+func (s *Socket) takePong(payload []byte) {
+	for _, answered := range s.answeredBy(payload) {
 		answered()
 	}
+}
+
+// answeredBy takes the pings up to the one whose number a Pong frame repeats.
+func (s *Socket) answeredBy(payload []byte) (answered []func()) {
+	var number uint64
+	if _, err := binary.Decode(payload, binary.BigEndian, &number); err != nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o := &s.output
+	if later := o.lastPing - number; later < uint64(len(o.pinged)) {
+		count := len(o.pinged) - int(later)
+		answered, o.pinged = o.pinged[:count], o.pinged[count:]
+	}
+	return answered
 }
 
 // Replace is Queue for a message that supersedes any with the same key, unless that is 0.

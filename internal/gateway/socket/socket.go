@@ -197,7 +197,7 @@ func (s *Socket) parse(more []byte) {
 		case op == ws.OpPing:
 			s.pong(slices.Clone(payload))
 		case op == ws.OpPong:
-			s.takePong()
+			s.takePong(payload)
 		case op == ws.OpBinary:
 			s.deliver(payload)
 		}

@@ -497,15 +497,20 @@ func TestAMessageThatIsPutOffHoldsBackTheRestButNoOutput(t *testing.T) {
 	})
 }
 
-func TestAPingIsAnsweredOnce(t *testing.T) {
-	w, answers := newWire(), 0
-	w.socket.Ping(func() { answers++ })
-	w.settle()
-	if frames := w.frames(t); len(frames) != 1 || frames[0].Header.OpCode != ws.OpPing || answers != 0 {
-		t.Fatalf("it has sent %v, and had %d answers", frames, answers)
+func TestAPingIsAnsweredOnceByItsOwnPongOrALaterOne(t *testing.T) {
+	w, answers := newWire(), ""
+	for _, name := range []string{"a", "b", "c"} {
+		w.socket.Ping(func() { answers += name })
 	}
-	w.feed(slices.Repeat(frame(ws.OpPong, true, ""), 2), 1)
-	if answers != 1 {
-		t.Errorf("it has had %d answers", answers)
+	w.settle()
+	pings := w.frames(t)
+	if len(pings) != 3 || pings[0].Header.OpCode != ws.OpPing {
+		t.Fatalf("it has sent %v", pings)
+	}
+	for _, pong := range []struct{ payload, want string }{{"", ""}, {string(pings[0].Payload), "a"}, {string(pings[2].Payload), "abc"}} {
+		w.feed(slices.Repeat(frame(ws.OpPong, true, pong.payload), 2), 1)
+		if answers != pong.want {
+			t.Errorf("after the pong %q, the answered pings are %q", pong.payload, answers)
+		}
 	}
 }

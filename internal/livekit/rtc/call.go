@@ -27,6 +27,8 @@ const (
 	lastPacketsWait = 250 * time.Millisecond
 	// settleTime is a little longer than the Rust SDK takes over a resume.
 	settleTime = 3300 * time.Millisecond
+	// restartWait is longer than livekit-client takes to give up a resume whose ICE restart has failed.
+	restartWait = 3 * time.Second
 	// turnLength is how many of the room's messages are taken before the client gets a turn.
 	turnLength = 256
 )
@@ -47,6 +49,8 @@ type call struct {
 	deliveries    *deliveries
 	eviction      eviction
 	handover      handover
+	// tokenReadsFrom is the position at which a successor would resume her feed, by her last token.
+	tokenReadsFrom uint64
 	// absent counts the ticks without a sign of the client, and mute those for which it has said nothing on its socket.
 	absent, mute int
 	// astray counts the ticks for which it should have resumed, and settled is when it can do so again.
@@ -64,6 +68,7 @@ func newCall(now time.Time, server *Server, h *hello, main, receiver *delegate.D
 	s := &participantSession{
 		now: now, mail: actor.NewMailbox[func()](), wake: func() {}, server: server, hello: h, session: main,
 		meeting: model.Meeting{Name: first.GetRoom(), MeetingID: has.GetRoster().GetLife()}, roster: roster.New(has.GetRoster()),
+		position: has.GetRoster().GetPosition(),
 	}
 	for i, p := range s.roster.Participants {
 		s.roster.Participants[i] = server.people.share(s.meeting, p)
@@ -84,9 +89,10 @@ func newCall(now time.Time, server *Server, h *hello, main, receiver *delegate.D
 	c.publications = &publications{participantSession: s, changes: c.up.changes}
 	c.publications.inheritAudience()
 	c.subscriptions = newSubscriptions(s, receiver)
-	c.news = newNews(s, c.publications, has.GetRoster().GetPosition())
-	c.deliveries = &deliveries{participantSession: s, to: c.down, news: c.news, floor: has.GetRoster().GetPosition()}
-	c.news.deliveries, c.news.summary, s.save = c.deliveries, c.sealedSummary, c.news.renewToken
+	c.deliveries = &deliveries{participantSession: s, to: c.down, floor: s.position}
+	c.news = newNews(s, c.publications, c.subscriptions, c.deliveries)
+	c.deliveries.news, c.down.progress, c.subscriptions.unlist = c.news, c.deliveries.progress, c.news.unlist
+	c.news.summary, s.save = c.sealedSummary, c.news.renewToken
 	c.negotiator = &negotiator{participantSession: s, up: c.up, down: c.down, publications: c.publications, subscriptions: c.subscriptions}
 	return c
 }
@@ -137,7 +143,7 @@ func (c *call) catchUp() (next time.Time) {
 			c.subscriptions.catchUp()
 		}
 	}
-	next = datachannel.Earliest(next, c.deliveries.flush(now))
+	next = datachannel.Earliest(next, c.deliveries.flush())
 	for _, conn := range c.connections() {
 		next = datachannel.Earliest(next, conn.channels.Flush(now))
 	}
@@ -155,6 +161,7 @@ func (c *call) keepTicking() {
 func (c *call) tick() {
 	c.absent++
 	c.checkBot()
+	c.session.KeepFeedAfter(c.tokenReadsFrom)
 	for _, conn := range c.connections() {
 		// A page that is blocked, as by a dialog, cannot resume, though its browser carries the call on.
 		if answered := conn.tick(); answered && !c.left || c.socket != nil {

@@ -3,6 +3,7 @@ package rtc
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -26,6 +27,8 @@ type dataClient struct {
 	releases bool
 	sequence uint32
 	got      []*livekitpb.DataPacket
+	// lossy is called for each lossy packet.
+	lossy func()
 }
 
 // connect gives the call open channels.
@@ -40,10 +43,10 @@ func (b *bench) connect() {
 	}
 	records, state := end(1, 2)
 	b.up.records, b.up.channels, b.up.described = records, datachannel.Restore(b.now, b.up.channelConfig(), state), &signalpb.Transport{}
-	c := new(dataClient)
+	c := &dataClient{lossy: func() {}}
 	c.records, state = end(2, 1)
 	c.channels = datachannel.Restore(b.now, datachannel.Config{
-		Lossy: lossyLabel, MaxMessage: maxPacket, ReceiveLossy: func([]byte) {},
+		Lossy: lossyLabel, MaxMessage: maxPacket, Random: rand.Uint32, ReceiveLossy: func([]byte) { c.lossy() },
 		Write: func(packet []byte) { c.outbound = append(c.outbound, c.records.Seal(packet)) },
 	}, state)
 	b.client = c

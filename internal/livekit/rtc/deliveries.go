@@ -1,7 +1,9 @@
 package rtc
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/datachannel"
@@ -15,8 +17,6 @@ const (
 	lossyBacklog, maxBacklog = 64 << 10, 16 << 20
 	// sendWindow bounds the bytes that SCTP has in hand. The rest of a backlog can be read from the feed again.
 	sendWindow = 256 << 10
-	// introductionWait is how far a packet may overtake the news of its sender, which goes by the WebSocket.
-	introductionWait = 300 * time.Millisecond
 	// A token's position is renewed once deliveries have paused for deliveredRenewal, since a client forgets how far it has come
 	// 30 s after the last. In any case it is renewed after positionRenewal, which is well within the history that a room keeps.
 	deliveredRenewal, positionRenewal = 2 * time.Second, 10 * time.Second
@@ -25,9 +25,9 @@ const (
 // parcel is a reliable packet for the client.
 type parcel struct {
 	position uint64
-	sender   *signalpb.Participant
-	// stranger says that the client may not know the sender.
-	stranger bool
+	// sender is 0 for the app's server, and for somebody hidden, of whom no client is told.
+	sender     uint32
+	fromServer bool
 	// encoded is dropped once it has been sent, with the receipt.
 	encoded []byte
 	receipt datachannel.Receipt
@@ -42,17 +42,22 @@ type deliveries struct {
 	// sent have yet to be acknowledged, and held to be sent. heldBytes is the size of those.
 	sent, held []parcel
 	heldBytes  int
-	// waits is until when nothing is sent. Nor is anything while the gateway is withholding it for a successor.
-	waits       time.Time
-	withholding bool
+	// lossy has the lossy packets that wait for the client to know their senders, and lossyBytes their size.
+	lossy      []parcel
+	lossyBytes int
+	// Nothing is sent while the gateway is withholding it for a successor, or while a resume may yet become a rejoin.
+	withholding, resuming bool
 	// floor is the first position from which the session's feed can be read. The client has had all through had, which was last saved.
 	floor, had, saved uint64
 	// delivered is when the client last acknowledged a packet.
 	delivered time.Time
-	// known is the highest id of somebody of whom the client has been told.
-	known uint32
-	// inheriting says that the client may have had some of the held packets from another gateway.
+	// handed stands for the packets through had that the last gateway has handed over with its SCTP, or is nil.
+	handed *datachannel.Receipt
+	// inheriting says that the client may have had some of the held packets from another gateway. Until waits, it has time to say which.
 	inheriting bool
+	waits      time.Time
+	// forgotten is the position through which it has had them if it names none, since it would have forgotten their numbers.
+	forgotten uint64
 }
 
 // encode returns nil for a message that claims to hold a packet, and has none that its sender may send.
@@ -68,13 +73,22 @@ func (ds *deliveries) encode(sender *signalpb.Participant, m *signalpb.AppMessag
 	return session.Encode(packet)
 }
 
-func (ds *deliveries) add(event *signalpb.Event, sender *signalpb.Participant, stranger bool) {
-	position := max(event.GetPosition(), 1)
-	encoded := ds.encode(sender, event.GetMessage(), position)
-	if encoded == nil || position <= ds.had {
+// add takes a message with the sender by whom the client is to know it, or nil if no roster has her.
+func (ds *deliveries) add(event *signalpb.Event, listed *signalpb.Participant) {
+	p := parcel{position: max(event.GetPosition(), 1), sender: listed.GetId()}
+	if p.position <= ds.had {
+		if ds.handed != nil && p.position > ds.floor {
+			p.receipt = *ds.handed
+			ds.sent = append(ds.sent, p)
+		}
 		return
 	}
-	ds.held, ds.heldBytes = append(ds.held, parcel{position: position, sender: sender, stranger: stranger, encoded: encoded}), ds.heldBytes+len(encoded)
+	p.encoded = ds.encode(cmp.Or(listed, ds.sender(event.GetActor())), event.GetMessage(), p.position)
+	if p.encoded == nil {
+		return
+	}
+	p.fromServer = event.GetActor() == 0
+	ds.held, ds.heldBytes = append(ds.held, p), ds.heldBytes+len(p.encoded)
 	if ds.heldBytes > maxBacklog {
 		ds.end(rejoin(livekitpb.DisconnectReason_STATE_MISMATCH, "the client does not read its data channel"))
 	}
@@ -82,8 +96,29 @@ func (ds *deliveries) add(event *signalpb.Event, sender *signalpb.Participant, s
 
 func (ds *deliveries) addLossy(m *signalpb.LossyMessage) {
 	encoded := ds.encode(ds.sender(m.GetFrom()), &signalpb.AppMessage{Topic: m.GetTopic(), Data: m.GetData()}, 0)
-	if encoded != nil && ds.to.channels.Pending() < lossyBacklog {
+	switch sender := ds.roster.Participant(m.GetFrom()).GetId(); {
+	case encoded == nil:
+	case ds.news.knows(sender):
+		ds.sendLossy(encoded)
+	case ds.socket != nil && ds.lossyBytes < lossyBacklog && !ds.news.withheld[sender]:
+		ds.lossy, ds.lossyBytes = append(ds.lossy, parcel{sender: sender, encoded: encoded}), ds.lossyBytes+len(encoded)
+	}
+}
+
+func (ds *deliveries) sendLossy(encoded []byte) {
+	if ds.to.channels.Pending() < lossyBacklog {
 		ds.to.channels.Send(lossyLabel, encoded)
+	}
+}
+
+// flushLossy drops the packets of somebody who has left while they waited.
+func (ds *deliveries) flushLossy() {
+	for len(ds.lossy) > 0 && ds.news.introduce(ds.lossy[0].sender) {
+		p := ds.lossy[0]
+		ds.lossy[0], ds.lossy, ds.lossyBytes = parcel{}, ds.lossy[1:], ds.lossyBytes-len(p.encoded)
+		if ds.roster.Participant(p.sender) != nil {
+			ds.sendLossy(p.encoded)
+		}
 	}
 }
 
@@ -95,45 +130,36 @@ func (ds *deliveries) settle() {
 }
 
 // flush returns when it can go on, or zero.
-func (ds *deliveries) flush(now time.Time) time.Time {
-	if count := len(ds.roster.Participants); ds.socket != nil && count > 0 {
-		ds.known = max(ds.known, ds.roster.Participants[count-1].Id)
-	}
+func (ds *deliveries) flush() time.Time {
+	ds.flushLossy()
 	renewing := ds.to.renewal == keysDropped || ds.to.renewal == shaking
-	for len(ds.held) > 0 && !ds.withholding && !renewing && ds.to.channels.Pending() < sendWindow {
+	for len(ds.held) > 0 && ds.to.channels.Pending() < sendWindow {
 		p := ds.held[0]
 		switch {
-		case now.Before(ds.waits):
-			return ds.waits
-		case ds.socket == nil && (p.stranger || p.sender.GetId() > ds.known):
+		case !ds.news.introduce(p.sender), ds.holdsBack(), renewing:
 			return time.Time{}
-		case p.stranger:
-			ds.introduce(p.sender, now)
+		case ds.awaitsSync():
+			return ds.waits
 		case !ds.to.channels.Send(reliableLabel, p.encoded):
 			return time.Time{}
-		default:
-			if p.sender == nil { // A client notes only the numbers of packets that have a sender, even empty ones.
-				ds.to.channels.Send(reliableLabel, session.Encode(&livekitpb.DataPacket{ParticipantSid: ds.meeting.ParticipantSID(0), Sequence: uint32(p.position)}))
-			}
-			ds.pop()
-			p.encoded, p.receipt = nil, ds.to.channels.Receipt()
-			ds.sent, ds.inheriting = append(ds.sent, p), false
+		case p.fromServer: // A client notes only the numbers of packets that have a sender, even empty ones.
+			ds.to.channels.Send(reliableLabel, session.Encode(&livekitpb.DataPacket{ParticipantSid: ds.meeting.ParticipantSID(0), Sequence: uint32(p.position)}))
 		}
+		ds.pop()
+		p.encoded, p.receipt = nil, ds.to.channels.Receipt()
+		ds.sent, ds.inheriting = append(ds.sent, p), false
 	}
 	return time.Time{}
 }
 
+func (ds *deliveries) awaitsSync() bool { return ds.now.Before(ds.waits) }
+
+// holdsBack reports that the client's token is to say exactly which packets it lacks.
+func (ds *deliveries) holdsBack() bool { return ds.withholding || ds.resuming }
+
 func (ds *deliveries) pop() {
 	ds.heldBytes -= len(ds.held[0].encoded)
 	ds.held[0], ds.held = parcel{}, ds.held[1:]
-}
-
-func (ds *deliveries) introduce(sender *signalpb.Participant, now time.Time) {
-	ds.news.introduce(sender)
-	ds.waits = now.Add(introductionWait)
-	for i := range ds.held {
-		ds.held[i].stranger = ds.held[i].stranger && ds.held[i].sender != sender
-	}
 }
 
 // sync takes a resumed client's word for the packets that it has had.
@@ -141,10 +167,13 @@ func (ds *deliveries) sync(m *livekitpb.Sync) {
 	if !ds.inheriting {
 		return
 	}
-	ds.inheriting, ds.waits = false, time.Time{}
+	ds.inheriting, ds.waits, ds.unsaved = false, time.Time{}, true
+	if len(m.GetReceived()) == 0 {
+		ds.had = max(ds.had, ds.forgotten)
+	}
 	for _, received := range m.GetReceived() {
 		// No gateway has given a packet a number beyond the feed.
-		if position := ds.session.Position()&^(1<<32-1) | uint64(received.GetSequence()); position <= ds.session.Position() {
+		if position := ds.position&^(1<<32-1) | uint64(received.GetSequence()); position <= ds.position {
 			ds.had = max(ds.had, position)
 		}
 	}
@@ -153,11 +182,37 @@ func (ds *deliveries) sync(m *livekitpb.Sync) {
 	}
 }
 
-// owes reports whether the client has yet to acknowledge a packet of somebody's.
-func (ds *deliveries) owes(id uint32) bool {
-	hers := func(p parcel) bool { return p.sender.GetId() == id }
-	return slices.ContainsFunc(ds.sent, hers) || slices.ContainsFunc(ds.held, hers)
+// lastOf returns the position of somebody's last packet that the client has yet to acknowledge, or 0.
+func (ds *deliveries) lastOf(sender uint32) uint64 {
+	for _, list := range [][]parcel{ds.held, ds.sent} {
+		for _, p := range slices.Backward(list) {
+			if p.sender == sender {
+				return p.position
+			}
+		}
+	}
+	return 0
 }
+
+// owes reports whether the client has yet to acknowledge some packet through a position.
+func (ds *deliveries) owes(position uint64) bool {
+	return len(ds.sent) > 0 && ds.sent[0].position <= position || len(ds.held) > 0 && ds.held[0].position <= position
+}
+
+// acknowledged returns the position through which the client has acknowledged every packet.
+func (ds *deliveries) acknowledged() uint64 { return ds.before(ds.sent, ds.held) }
+
+// progress also returns the position through which every packet has left the gateway whole.
+func (ds *deliveries) progress() (acknowledged, sent uint64) {
+	acknowledged = ds.acknowledged()
+	if gone := sort.Search(len(ds.sent), func(i int) bool { return !ds.to.channels.Sent(ds.sent[i].receipt) }); gone > 0 {
+		sent = ds.sent[gone-1].position
+	}
+	return acknowledged, max(acknowledged, sent, ds.had)
+}
+
+// unsent returns the position after which SCTP has been given no packet.
+func (ds *deliveries) unsent() uint64 { return max(ds.before(ds.held), ds.had) }
 
 // before returns the position from which a successor must read to have some parcels, and all later ones.
 func (ds *deliveries) before(parcels ...[]parcel) uint64 {
@@ -166,12 +221,12 @@ func (ds *deliveries) before(parcels ...[]parcel) uint64 {
 			return max(list[0].position-1, ds.floor)
 		}
 	}
-	return max(ds.session.Position(), ds.floor)
+	return max(ds.position, ds.floor)
 }
 
 // staleAfter returns the age at which the client's token should have a newer position.
 func (ds *deliveries) staleAfter() time.Duration {
-	switch position := ds.before(ds.sent, ds.held); {
+	switch position := ds.acknowledged(); {
 	case position == ds.saved:
 		return tokenRenewal
 	case ds.had > ds.saved && ds.since(ds.delivered) >= deliveredRenewal:

@@ -39,11 +39,14 @@ func TestAMissedPacketComesFromSomebodyWhomTheClientKnows(t *testing.T) {
 	})
 }
 
-func TestTheNewsOfADepartureWaitsForTheLeaversPackets(t *testing.T) {
+func TestTheNewsOfADepartureWaitsForTheLeaversPacketsHoweverLongTheyTake(t *testing.T) {
 	onBench(t, func(b *bench) {
 		b.client.deaf = true
 		b.roomSays(`feed{events{actor:1 message{}} events{left{participant:1 identity:"bob"}}}`)
-		story := b.story("bob", time.Second)
+		if told := b.people(); !slices.Equal(told, []string{"bob 1 ACTIVE with 0 tracks"}) {
+			b.Errorf("at once the client hears %q", told)
+		}
+		story := b.story("bob", 30*time.Second)
 		b.client.deaf = false
 		story = append(story, b.story("bob", 3*time.Second)...)
 		if !slices.Equal(story, []string{"from bob", "DISCONNECTED"}) {

@@ -1,13 +1,10 @@
 package rtc
 
 import (
-	"cmp"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/livekit/model"
 	"github.com/lanternwork/lantern/internal/media/handshake"
 	"github.com/lanternwork/lantern/proto/livekitpb"
-	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // A stopping gateway asks each client to resume, and the gateway that she comes to takes her call over. If her handshake never
@@ -94,30 +91,5 @@ func (c *call) awaitSuccessor() {
 	idle := !e.asked.IsZero() && c.since(e.asked) > resumeWait && c.socket == nil && c.messages.settled()
 	if idle || c.since(e.began) > EvictionTimeout && c.movable() {
 		c.end(moved("the gateway has stopped"))
-	}
-}
-
-// recap passes on the others' messages in a feed from before the roster, which was that of a session. A sender who has
-// joined again since gets the id that the client knows. One who has left for good is introduced first, and leaves afterwards.
-func (c *call) recap(session uint32, feed []*signalpb.Event) {
-	senders := map[uint32]*signalpb.Participant{}
-	for _, event := range feed {
-		left := event.GetLeft()
-		if left == nil || left.Hidden || left.Participant == session {
-			continue
-		}
-		senders[left.Participant] = identified(c.roster.Participants, left.Identity)
-		if senders[left.Participant] == nil {
-			senders[left.Participant] = &signalpb.Participant{Id: left.Participant, Identity: left.Identity}
-			c.news.depart(senders[left.Participant], model.Reason(left.Reason))
-		}
-	}
-	for _, event := range feed {
-		if order := model.OrderIn(event, session); order != nil {
-			c.subscriptions.order(order)
-		} else if event.GetMessage() != nil && event.Actor != session {
-			sender := senders[event.Actor]
-			c.deliveries.add(event, cmp.Or(sender, c.deliveries.sender(event.Actor)), sender != nil && c.roster.Participant(sender.Id) == nil)
-		}
 	}
 }

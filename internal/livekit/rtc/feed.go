@@ -55,14 +55,24 @@ func (c *call) take(conn *connection, m *signalpb.ServerMessage) {
 	}
 }
 
+func (c *call) takeEvent(event *signalpb.Event) {
+	if event.GetMessage() != nil {
+		c.takeMessage(event)
+		return
+	}
+	c.profile.note(event)
+	c.publications.note(event)
+	c.news.apply(event)
+	c.subscriptions.changed = true
+}
+
 func (c *call) takeMessage(event *signalpb.Event) {
 	if event.GetActor() == c.self.GetId() {
 		c.messages.noteCommitted(event)
 	} else if order := model.OrderIn(event, c.self.GetId()); order != nil {
 		c.subscriptions.order(order)
 	} else {
-		c.news.flush() // The client must know the sender.
-		c.deliveries.add(event, c.deliveries.sender(event.GetActor()), false)
+		c.deliveries.add(event, c.roster.Participant(event.GetActor()))
 	}
 }
 
@@ -70,14 +80,9 @@ func (c *call) fromRoom(m *signalpb.ServerMessage) {
 	switch kind := m.GetKind().(type) {
 	case *signalpb.ServerMessage_Feed:
 		for _, event := range kind.Feed.GetEvents() {
-			if event.GetMessage() != nil {
-				c.takeMessage(event)
-				continue
-			}
-			c.publications.note(event)
-			c.news.apply(event)
-			c.subscriptions.changed = true
+			c.takeEvent(event)
 		}
+		c.position = max(c.position, kind.Feed.GetLast())
 	case *signalpb.ServerMessage_Attached: // The last owner may not have logged it.
 		c.reportDevice()
 	case *signalpb.ServerMessage_Flush:

@@ -34,11 +34,29 @@ func sealContext(room, identity string) []byte { return []byte("call\x00" + room
 // sealedSummary returns nil for a call that cannot move.
 func (c *call) sealedSummary() []byte {
 	summary := c.describe(false)
-	c.deliveries.saved = summary.Delivered
+	c.deliveries.saved, c.tokenReadsFrom = summary.Delivered, summary.Connections[0].Resume.Position
 	if !c.movable() {
 		return nil
 	}
 	return c.server.Sealer.Seal(session.Encode(summary), sealContext(c.meeting.Name, c.self.GetIdentity()))
+}
+
+// summaryIn returns the one in a client's token, or nil.
+func (s *Server) summaryIn(h *hello) *livekitpb.Call {
+	summary := new(livekitpb.Call)
+	plain, err := s.Sealer.Open(h.claims.Call, sealContext(h.claims.Video.Room, h.claims.Subject))
+	if err != nil || proto.Unmarshal(plain, summary) != nil || len(summary.Connections) == 0 {
+		return nil
+	}
+	return summary
+}
+
+// toldBy returns the departures that a resuming client has read, or nil if its token does not prove that.
+func (s *Server) toldBy(h *hello) *livekitpb.Told {
+	if !h.showsNewestToken() {
+		return nil
+	}
+	return s.summaryIn(h).GetTold()
 }
 
 func (c *call) describe(whole bool) *livekitpb.Call {
@@ -46,15 +64,19 @@ func (c *call) describe(whole bool) *livekitpb.Call {
 	state := &livekitpb.Call{
 		Committed: c.messages.outbox.decided, Restart: c.messages.order.restart, Serial: c.publications.serial,
 		Offers: n.offers, AutoSubscribe: c.hello.GetSettings().GetAutoSubscribe(), Orders: c.subscriptions.orders,
+		Position: c.position, Updates: c.profile.describe(whole), Choices: c.subscriptions.choices(whole), ReservedSections: c.subscriptions.reserved,
+		Carried: c.messages.carried(),
 	}
 	for _, conn := range c.connections() {
 		state.Connections = append(state.Connections, conn.describe(whole))
 	}
-	state.Delivered = c.deliveries.before(c.deliveries.sent, c.deliveries.held)
+	state.Delivered = c.deliveries.acknowledged()
 	state.Connections[0].Resume.Position = min(state.Delivered, c.messages.notesFrom()) //mutant:notes-position
 	if whole {
 		state.Restricted, state.Audience = c.publications.restricted, c.publications.audience
-		state.Delivered = max(c.deliveries.before(c.deliveries.held), c.deliveries.had)
+		state.Delivered = c.deliveries.unsent()
+	} else {
+		state.Told = c.news.describeTold()
 	}
 	if n.last != nil {
 		state.Answers, state.ClientUfrag = n.last.Earlier()+1, n.last.Ufrag
@@ -65,7 +87,7 @@ func (c *call) describe(whole bool) *livekitpb.Call {
 	for _, p := range c.publications.all {
 		state.Publications = append(state.Publications, &livekitpb.Publication{
 			Add: p.add, Serial: p.serial, Mid: p.track.Mid, Muted: p.track.Muted, Ended: p.ended, Silenced: p.silenced, Published: p.track.Id != 0,
-			FellBack: p.fellBack,
+			FellBack: p.fellBack, MutingFrom: p.mutingFrom,
 		})
 	}
 	for i, s := range c.subscriptions.slots {

@@ -20,49 +20,9 @@ import (
 	"github.com/lanternwork/lantern/internal/bearer"
 	"github.com/lanternwork/lantern/internal/livekit/access"
 	"github.com/lanternwork/lantern/internal/room/summary"
-	"github.com/lanternwork/lantern/internal/sdp"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
-
-// sdks has the names of LiveKit's SDKs, by their numbers.
-var sdks = []string{"", "js", "swift", "android", "flutter", "go", "unity", "reactnative", "rust", "python", "cpp", "unityweb", "node", "unreal", "esp32", "dotnet"}
-
-const goSDK = 5
-
-// sdk returns nothing for a number that is newer than this build.
-func (h *hello) sdk() string {
-	if number := uint(h.GetClient().GetSdk()); number < uint(len(sdks)) {
-		return sdks[number]
-	}
-	return ""
-}
-
-// settles reports that the client joins again if it is asked to resume within settleTime of doing so, as the Swift SDK and those built on the Rust SDK may.
-func (h *hello) settles() bool {
-	return h.onRust() || h.sdk() == "swift"
-}
-
-// onRust reports that the client is built on the Rust SDK.
-func (h *hello) onRust() bool {
-	return slices.Contains([]string{"unity", "rust", "python", "cpp", "node", "unreal", "dotnet"}, h.sdk())
-}
-
-// restartsDTLS reports that the client makes a new handshake when a description has a new fingerprint. Only libwebrtc does.
-func (h *hello) restartsDTLS() bool {
-	return !h.firefox && !slices.Contains([]string{"", "go", "esp32"}, h.sdk())
-}
-
-// keepsPackets reports that at a resume the client can repeat packets which its SCTP has already sent.
-func (h *hello) keepsPackets() bool { return h.sdk() == "swift" || h.sdk() == "android" }
-
-// player says whether the client decodes whichever codec comes. An app of server-sdk-go picks one depacketizer for a track.
-func (h *hello) player() sdp.Player {
-	if h.GetClient().GetSdk() == goSDK {
-		return sdp.OneCodec
-	}
-	return sdp.FollowsCodecs
-}
 
 // device describes the client for its summary.
 func (h *hello) device() string {
@@ -105,10 +65,14 @@ func parseHello(query url.Values) (*livekitpb.Hello, error) {
 	}
 	set := func(name string) bool { return query.Get(name) == "1" || query.Get(name) == "true" }
 	text := func(name string) string { return strings.ToValidUTF8(query.Get(name), "?") }
-	protocol, _ := strconv.ParseInt(query.Get("client_protocol"), 10, 32) // Older clients have none.
+	number := func(name string) int32 {
+		n, _ := strconv.ParseInt(query.Get(name), 10, 32) // Older clients have none.
+		return int32(n)
+	}
 	h := &livekitpb.Hello{
 		Client: &livekitpb.Hello_Client{
-			ClientProtocol: int32(protocol), Sdk: int32(max(slices.Index(sdks, query.Get("sdk")), 0)), Version: text("version"), Network: text("network"),
+			Protocol: number("protocol"), ClientProtocol: number("client_protocol"),
+			Sdk: int32(max(slices.Index(sdks, query.Get("sdk")), 0)), Version: text("version"), Network: text("network"),
 			Os: text("os"), OsVersion: text("os_version"), DeviceModel: text("device_model"), Browser: text("browser"), BrowserVersion: text("browser_version"),
 		},
 		Settings: &livekitpb.Hello_Settings{AutoSubscribe: !query.Has("auto_subscribe") || set("auto_subscribe")},

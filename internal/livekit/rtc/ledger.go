@@ -18,8 +18,15 @@ import (
 // carries a mark, which says where that would read on. What cannot commit as a message yet goes into a note, as raw chunks.
 // Her feed brings both back, to this gateway and to any successor. journal/acknowledging-commits.md has the reasons.
 
-// noteSize is in bytes, and leaves a note well within what a room takes.
-const noteSize = 32 << 10
+const (
+	// noteSize is in bytes, and leaves a note well within what a room takes.
+	noteSize = 32 << 10
+	// carryInterval is well within the six minutes after which Firefox, like RFC 9260 section 8.1, gives up an association that acknowledges nothing.
+	// A chunk waits only for carryWait, since a predecessor may have kept it waiting too.
+	carryInterval, carryWait = 4 * time.Minute, 2 * time.Minute
+	// maxCarried is in bytes, and holds three full chunks.
+	maxCarried = 3500
+)
 
 // ledger follows which of the packets that have been read a successor would need.
 type ledger struct {
@@ -29,6 +36,9 @@ type ledger struct {
 	reached, logged datachannel.Mark
 	// notes has those that may still be needed.
 	notes []note
+	// carried has the chunks that her tokens keep in place of the log, and carriedAt is when the last was added.
+	carried   []*livekitpb.Association_Chunk
+	carriedAt time.Time
 }
 
 type reading struct {
@@ -96,6 +106,36 @@ func (ms *messages) noteCommitted(event *signalpb.Event) {
 		l.notes = append(l.notes, note{event.Position, kept.Incoming[len(kept.Incoming)-1].Tsn})
 	}
 	l.notes = slices.DeleteFunc(l.notes, func(n note) bool { return channels.Settled(n.lastTSN) })
+}
+
+// carry keeps the client's SCTP going through a long outage. Her oldest chunk goes into her token, and is acknowledged once she has read that.
+func (ms *messages) carry() {
+	l, channels := &ms.ledger, ms.from.channels
+	if !channels.Stalled(ms.now.Add(-carryWait)) || ms.since(l.carriedAt) < carryInterval {
+		return
+	}
+	oldest, _ := channels.Unkept(ms.now, 0, 1)
+	carried := ms.carried()
+	if len(carried) == 0 || carried[len(carried)-1].Tsn != oldest[0].Tsn { // Otherwise a lost socket has kept her from reading it.
+		carried = append(carried, oldest[0])
+	}
+	if proto.Size(&livekitpb.Call{Carried: carried}) > maxCarried {
+		return
+	}
+	l.carried = carried
+	ms.save()
+	ms.whenRead(func() {
+		if ms.from.channels == channels {
+			l.carriedAt = ms.now
+			channels.Keep(ms.now, oldest)
+		}
+	})
+}
+
+// carried returns the chunks that no message in the log has made needless.
+func (ms *messages) carried() []*livekitpb.Association_Chunk {
+	ms.ledger.carried = slices.DeleteFunc(ms.ledger.carried, func(c *livekitpb.Association_Chunk) bool { return ms.from.channels.Settled(c.Tsn) })
+	return ms.ledger.carried
 }
 
 // notesFrom returns the position from which a successor must read to have the notes that it needs.

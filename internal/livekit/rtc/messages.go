@@ -220,6 +220,7 @@ func (ms *messages) finish() bool {
 }
 
 func (ms *messages) tick() {
+	ms.carry()
 	ms.gap++
 	switch {
 	case ms.from.channels.Stalled(ms.now.Add(-tick)): // What she repeats may be waiting in her SCTP.

@@ -45,17 +45,18 @@ type negotiator struct {
 	resting time.Time
 }
 
-func (n *negotiator) takeOffer(m *livekitpb.Description) {
+// takeOffer reports whether the offer starts ICE anew.
+func (n *negotiator) takeOffer(m *livekitpb.Description) (restarts bool) {
 	offer, err := sdp.ParseOffer(m.GetSdp(), n.hello.player())
 	if err == nil {
 		err = offer.Follow(n.last)
 	}
 	if err != nil {
 		n.fail(err)
-		return
+		return false
 	}
 	// Firefox refuses new ICE credentials that it has not asked for.
-	restarts := n.last == nil || n.last.Ufrag != offer.Ufrag
+	restarts = n.last == nil || n.last.Ufrag != offer.Ufrag
 	if restarts {
 		n.up.endpoint = n.up.present()
 	}
@@ -73,6 +74,7 @@ func (n *negotiator) takeOffer(m *livekitpb.Description) {
 	n.publications.publish(fresh)
 	n.last = sdp.Resumed(offer.Transport(), strings.Clone(offer.Ufrag), offer.Earlier())
 	n.answer, answer.Sdp = answer, offer.Answer(n.up.endpoint)
+	return restarts
 }
 
 func (n *negotiator) sendAnswer() {

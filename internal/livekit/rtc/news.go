@@ -15,13 +15,6 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-const (
-	// departureMemory outlasts the time for which a socket can be dead unnoticed, and then the wait for a resume.
-	departureMemory = time.Minute
-	// departureDelay is how long the news of a departure may wait for the leaver's packets.
-	departureDelay = 10 * time.Second
-)
-
 // ratings has LiveKit's level and score for each of a room's.
 var ratings = map[signalpb.Quality_Level]struct {
 	level livekitpb.Qualities_Level
@@ -36,14 +29,13 @@ var ratings = map[signalpb.Quality_Level]struct {
 // news follows the feed, and tells the client who is in the room and how they are. LiveKit's clients are sent states, and not events.
 type news struct {
 	*participantSession
+	*acquaintances
 	publications *publications
-	deliveries   *deliveries
 	// version is the position of the last event, so it rises through a change of gateway too.
 	version uint32
-	// The client has yet to be told of stale participants, of some departures, and of the room if that is stale.
-	stale      map[uint32]bool
-	departures []departure
-	staleRoom  bool
+	// The client has yet to be told of stale participants, and of the room if that is stale.
+	stale     map[uint32]bool
+	staleRoom bool
 	// What the client has been told of participants, and of tracks.
 	talking   map[uint32]float32
 	paused    map[uint32]bool
@@ -53,15 +45,8 @@ type news struct {
 	summary func() []byte
 }
 
-type departure struct {
-	who  *livekitpb.ParticipantInfo
-	id   uint32
-	at   time.Time
-	told bool
-}
-
-func newNews(s *participantSession, own *publications, position uint64) *news {
-	return &news{participantSession: s, publications: own, version: uint32(position), stale: map[uint32]bool{}}
+func newNews(s *participantSession, own *publications, ss *subscriptions, ds *deliveries) *news {
+	return &news{participantSession: s, acquaintances: newAcquaintances(s, ss, ds), publications: own, version: uint32(s.position), stale: map[uint32]bool{}}
 }
 
 func (n *news) room() *livekitpb.Room { return n.meeting.Room(n.roster.At(n.meeting.MeetingID, 0)) }
@@ -102,8 +87,9 @@ func (n *news) apply(event *signalpb.Event) {
 	switch kind := event.GetKind().(type) {
 	case *signalpb.Event_Joined:
 		n.stale[kind.Joined.GetId()], n.staleRoom = true, true
+		n.arrive(kind.Joined)
 	case *signalpb.Event_Left:
-		n.noteDeparture(kind.Left)
+		n.noteDeparture(event)
 	case *signalpb.Event_Published:
 		n.stale[kind.Published.GetParticipant()], n.staleRoom = true, true
 	case *signalpb.Event_Unpublished:
@@ -146,7 +132,8 @@ func (n *news) noteChange(participant uint32) {
 	}
 }
 
-func (n *news) noteDeparture(left *signalpb.Leave) {
+func (n *news) noteDeparture(event *signalpb.Event) {
+	left := event.GetLeft()
 	reason := model.Reason(left.GetReason())
 	switch p := n.roster.Participant(left.GetParticipant()); {
 	case left.GetParticipant() == n.self.GetId() && left.GetReason() == signalpb.Leave_REASON_TIMED_OUT && !n.hello.isBot(): // A bot has then lost its job.
@@ -155,75 +142,71 @@ func (n *news) noteDeparture(left *signalpb.Leave) {
 	case left.GetParticipant() == n.self.GetId():
 		n.end(stop(reason, "the participant is no longer in the room"))
 	case p != nil:
-		n.depart(p, reason)
+		n.depart(event, n.describe(p, nil))
+		n.staleRoom = true
 	}
 }
 
-func (n *news) depart(p *signalpb.Participant, reason livekitpb.DisconnectReason) {
-	who := n.describe(p, nil)
-	who.State, who.DisconnectReason = livekitpb.ParticipantInfo_DISCONNECTED, reason
-	n.departures, n.staleRoom = append(n.departures, departure{who: who, id: p.GetId(), at: n.now}), true
+// unlist has the client take a track for unpublished. The next flush lists it again.
+func (n *news) unlist(t *signalpb.Track) {
+	others := slices.DeleteFunc(slices.Clone(n.roster.Tracks), func(other *signalpb.Track) bool { return other.Id == t.Id })
+	n.sendChanged(n.describeOther(n.roster.Participant(t.Participant), others))
+	n.stale[t.Participant] = true
 }
 
-// introduce tells the client of a sender who left before this gateway had the call. A client that knows her ignores so old a version.
-func (n *news) introduce(p *signalpb.Participant) {
-	who := n.describe(p, nil)
-	who.Version = 0
-	n.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Participants{Participants: &livekitpb.Participants{Changed: []*livekitpb.ParticipantInfo{who}}}})
-}
-
-// overtakes reports that the news of a departure would come before the leaver's last packets, which would then have no sender.
-func (n *news) overtakes(d *departure) bool {
-	return n.deliveries.owes(d.id) && identified(n.roster.Participants, d.who.GetIdentity()) == nil && n.since(d.at) < departureDelay
+func (n *news) sendChanged(changed ...*livekitpb.ParticipantInfo) {
+	if changed != nil {
+		n.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Participants{Participants: &livekitpb.Participants{Changed: changed}}})
+	}
 }
 
 // flush lists departures first, since clients go by identity, and somebody may have come back.
 func (n *news) flush() {
-	if len(n.departures)+len(n.stale) == 0 && !n.unsaved && !n.staleRoom {
-		return
-	}
-	var changed []*livekitpb.ParticipantInfo
-	for i := range n.departures {
-		if d := &n.departures[i]; !d.told && !n.overtakes(d) {
-			d.told, changed = true, append(changed, d.who)
-		}
-	}
-	for _, id := range slices.Sorted(maps.Keys(n.stale)) {
-		if p := n.roster.Participant(id); id == n.self.GetId() {
-			changed = append(changed, n.describeSelf())
-		} else if p != nil {
-			changed = append(changed, n.describeOther(p, n.roster.Tracks))
-		}
-	}
 	// The token goes first, so that a client comes back with every change that it has seen take effect.
 	if n.unsaved {
 		n.renewToken()
 	}
-	if changed != nil {
-		n.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Participants{Participants: &livekitpb.Participants{Changed: changed}}})
+	changed := n.dueDepartures()
+	if len(n.stale) > 0 {
+		changed = append(changed, n.takeStale()...)
+	}
+	n.sendChanged(changed...)
+	if n.markTold() {
+		n.renewToken()
 	}
 	if n.staleRoom {
 		n.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Room{Room: &livekitpb.RoomChanged{Room: n.room()}}})
 	}
-	clear(n.stale)
 	n.staleRoom = false
 }
 
+// takeStale describes those who have changed, unless the news of them is withheld.
+func (n *news) takeStale() (changed []*livekitpb.ParticipantInfo) {
+	for _, id := range slices.Sorted(maps.Keys(n.stale)) {
+		switch p := n.roster.Participant(id); {
+		case n.withheld[id]:
+			continue
+		case id == n.self.GetId():
+			changed = append(changed, n.describeSelf())
+		case p != nil:
+			changed = append(changed, n.describeOther(p, n.roster.Tracks))
+		}
+		delete(n.stale, id)
+	}
+	return changed
+}
+
 // repeat sends all that a client which has resumed may have missed.
-func (n *news) repeat() {
-	present := map[string]bool{}
+func (n *news) repeat(read *livekitpb.Told) {
 	talking, paused, qualities := n.talking, n.paused, n.qualities
 	n.talking, n.paused, n.qualities = map[uint32]float32{}, map[uint32]bool{}, nil
 	for _, p := range n.roster.Participants {
-		present[p.Identity], n.stale[p.Id], n.talking[p.Id] = true, true, -1
+		n.stale[p.Id], n.talking[p.Id] = true, -1
 	}
 	for _, t := range n.roster.Tracks {
 		n.paused[t.Id] = t.Codec != signalpb.Codec_CODEC_OPUS && !paused[t.Id]
 	}
-	n.departures = slices.DeleteFunc(n.departures, func(d departure) bool { return present[d.who.GetIdentity()] })
-	for i := range n.departures {
-		n.departures[i].told = false
-	}
+	n.repeatDepartures(read)
 	n.staleRoom, n.unsaved = true, true
 	n.flush()
 	n.tellTalking(talking)
@@ -232,9 +215,7 @@ func (n *news) repeat() {
 }
 
 func (n *news) tick() {
-	for len(n.departures) > 0 && n.since(n.departures[0].at) > departureMemory {
-		n.departures = n.departures[1:]
-	}
+	n.forgetDepartures(n.renewed)
 	age := n.since(n.renewed)
 	n.unsaved = n.unsaved || age > tokenRenewal || age > n.deliveries.staleAfter()
 }
@@ -245,8 +226,8 @@ func (n *news) renewToken() {
 		return
 	}
 	session := access.Session{MeetingID: n.meeting.MeetingID, Participant: n.self.GetId()}
-	if ds := n.deliveries; ds.withholding {
-		session.Secret, session.Position = n.session.Resumption().GetSecret(), ds.before(ds.held)
+	if ds := n.deliveries; ds.holdsBack() {
+		session.Secret, session.Position = n.session.Resumption().GetSecret(), ds.unsent()
 	}
 	n.renewed, n.unsaved = n.now, false
 	claims := n.hello.renewed(n.describeSelf(), session, n.renewed)

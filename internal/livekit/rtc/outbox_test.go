@@ -23,6 +23,7 @@ func (b *bench) pass(length time.Duration) {
 	for end := b.now.Add(length); b.now.Before(end); b.settle() {
 		b.now = b.now.Add(5 * time.Millisecond)
 		b.carry()
+		b.socket.answerPings()
 	}
 }
 

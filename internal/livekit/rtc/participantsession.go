@@ -31,6 +31,8 @@ type participantSession struct {
 
 	meeting model.Meeting
 	roster  roster.Roster
+	// position is how far the feed has been taken. The session may have brought more.
+	position uint64
 	// self is the participant, who is not in the roster if she is hidden.
 	self *signalpb.Participant
 	// socket is nil while the client has none.
@@ -93,6 +95,13 @@ func (s *participantSession) sender(id uint32) *signalpb.Participant {
 
 func (s *participantSession) send(m *livekitpb.ToClient) { s.socket.send(m) }
 
+// whenRead has a later step run f, once the client has read all that it has been sent. If the socket is lost first, none does.
+func (s *participantSession) whenRead(f func()) {
+	if s.socket != nil {
+		s.socket.Ping(func() { s.input(f) })
+	}
+}
+
 // end takes the first of a call's reasons to end.
 func (s *participantSession) end(e *ending) { s.ending = cmp.Or(s.ending, e) }
 
@@ -127,6 +136,8 @@ func (s *participantSession) tellOutcome(outcome *livekitpb.Outcome) {
 // maxQueued is far more changes than a client makes in an outage.
 const maxQueued = 2000
 
+var overwhelmed = rejoin(livekitpb.DisconnectReason_STATE_MISMATCH, "too many of the client's changes are waiting")
+
 // queue asks for changes one after another. LiveKit's clients take most of their requests for granted, and never
 // repeat one. So a change that is refused for a while, as in a store outage, is asked for again, and none overtakes it.
 type queue struct {
@@ -150,7 +161,7 @@ func (q *queue) add(change func() *signalpb.Change, answer delegate.Answer) {
 	if len(q.waiting) == 1 {
 		q.ask()
 	} else if len(q.waiting) > maxQueued {
-		q.end(rejoin(livekitpb.DisconnectReason_STATE_MISMATCH, "too many of the client's changes are waiting"))
+		q.end(overwhelmed)
 	}
 }
 

@@ -1,18 +1,15 @@
 package rtc
 
 import (
-	"cmp"
 	"fmt"
-	"path"
+	"log/slog"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/enum"
 	"github.com/lanternwork/lantern/internal/livekit/model"
 	"github.com/lanternwork/lantern/internal/room"
-	"github.com/lanternwork/lantern/internal/sdp"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -34,6 +31,8 @@ type publication struct {
 	age int
 	// ended says that the client has been told to stop, and silenced that it has been told to mute.
 	ended, silenced, watched bool
+	// mutingFrom is 0 unless the room has yet to decide her last mute or unmute. Her requests from that counter on are no older.
+	mutingFrom uint64
 	// fellBack says that it was announced as VP9, and is asked for in VP8.
 	fellBack bool
 	demand   *signalpb.Demand
@@ -45,6 +44,8 @@ type publications struct {
 	changes *queue
 	all     []*publication
 	serial  uint32
+	// early has what the last offer sends that has yet to be announced, by the client's ids. The Android SDK holds announcements back during a resume.
+	early map[string]*signalpb.Track
 	// restricted says that the client wants only some people to receive its tracks. Audience names them, unless a crash has lost it.
 	restricted bool
 	audience   *livekitpb.Audience
@@ -86,15 +87,26 @@ func (ps *publications) announce(add *livekitpb.AddTrack) {
 		refusal.Message = "unimplemented: a track has one codec in lantern"
 	case proto.Size(add) > maxAnnouncement:
 		refusal.Code, refusal.Message = livekitpb.Outcome_CODE_LIMIT, "the track's description is too long"
+	case ps.hello.onRust() && namesOnlyOthers(add, ps.takesVP9()): // It would offer no other, and heeds no later refusal.
+		refusal.Message = "a track in several layers cannot have the codec " + add.Encodings[0].Codec
 	case !room.MayPublish(ps.self.GetGrants(), track.Source) && (!track.Muted || !ps.self.GetGrants().GetPublish()):
 		refusal.Code, refusal.Message = livekitpb.Outcome_CODE_FORBIDDEN, "this participant may not publish from a "+enum.Word(track.Source)
 	case len(ps.tracks()) >= room.MaxTracks:
 		refusal.Code, refusal.Message = livekitpb.Outcome_CODE_LIMIT, fmt.Sprintf("a participant may publish at most %d tracks", room.MaxTracks)
 	default:
 		p := ps.add(add, ps.serial)
+		ps.takeEarlySection(p)
 		ps.save()
 		ps.tellAdded(p)
 		return
+	}
+	ps.refuse(refusal)
+}
+
+// refuse logs the reason too, since most SDKs keep it from their app.
+func (ps *publications) refuse(refusal *livekitpb.Outcome) {
+	if ps.server.noteLimit.AllowN(ps.now, 1) {
+		slog.Warn("track refused", "protocol", "livekit", "room", ps.meeting.Name, "identity", ps.self.GetIdentity(), "why", refusal.Message)
 	}
 	ps.tellOutcome(refusal)
 }
@@ -102,7 +114,7 @@ func (ps *publications) announce(add *livekitpb.AddTrack) {
 func (ps *publications) add(add *livekitpb.AddTrack, serial uint32) *publication {
 	track := model.Announced(add, ps.self.GetId(), serial)
 	p := &publication{sid: ps.meeting.TrackSID(track), serial: serial, add: add, track: track}
-	track.Codec, track.Layers = p.codec(ps.takesVP9()), p.sizes()
+	track.Codec, track.Layers = namedCodec(add, ps.takesVP9()), p.sizes()
 	ps.all = append(ps.all, p)
 	return p
 }
@@ -110,117 +122,6 @@ func (ps *publications) add(add *livekitpb.AddTrack, serial uint32) *publication
 func (ps *publications) tellAdded(p *publication) {
 	added := &livekitpb.TrackAdded{Cid: p.add.GetCid(), Track: ps.meeting.Track(p.track)}
 	ps.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_TrackAdded{TrackAdded: added}})
-}
-
-// codec returns the one that the client has named, if a room carries that.
-func (p *publication) codec(takesVP9 bool) signalpb.Codec {
-	if p.add.GetType() != livekitpb.TrackType_VIDEO {
-		return signalpb.Codec_CODEC_OPUS
-	}
-	carried := sdp.Codecs()
-	if takesVP9 {
-		carried = append(carried, vp9)
-	}
-	for _, encoding := range p.add.GetEncodings() {
-		for _, codec := range carried {
-			if strings.EqualFold(path.Base(encoding.GetCodec()), enum.Word(codec)) {
-				return codec
-			}
-		}
-	}
-	return signalpb.Codec_CODEC_UNSPECIFIED
-}
-
-// sizes returns the layers that the client has announced, smallest first.
-func (p *publication) sizes() (layers []*signalpb.Layer) {
-	announced := slices.SortedFunc(slices.Values(p.add.GetLayers()), func(a, b *livekitpb.VideoLayer) int {
-		return cmp.Or(cmp.Compare(a.GetWidth(), b.GetWidth()), cmp.Compare(a.GetQuality(), b.GetQuality()))
-	})
-	for _, l := range announced[:min(len(announced), room.MaxLayers)] {
-		layers = append(layers, &signalpb.Layer{Width: l.GetWidth(), Height: l.GetHeight(), Bitrate: l.GetBitrate()})
-	}
-	if layers == nil {
-		return []*signalpb.Layer{{Width: p.add.GetWidth(), Height: p.add.GetHeight()}}
-	}
-	return layers
-}
-
-// accept takes the sections in which an offer sends, ends the tracks that have lost theirs, and returns those that have gained one.
-func (ps *publications) accept(offer *sdp.Offer) (fresh []*publication) {
-	sections := ps.match(offer)
-	ps.all = slices.DeleteFunc(ps.all, func(p *publication) bool {
-		gone := p.track.Mid != "" && sections[p] == nil
-		if gone {
-			ps.unpublish(p)
-		}
-		return gone
-	})
-	for _, p := range ps.all {
-		s := sections[p]
-		if s == nil || p.ended {
-			continue
-		}
-		if offered, err := p.accept(s); err != nil {
-			ps.stopTrack(p, err.Error())
-		} else if p.track.Mid == "" {
-			p.complete(offered)
-			fresh = append(fresh, p)
-		}
-		p.track.Mid = s.MID
-	}
-	return fresh
-}
-
-func (p *publication) accept(s *sdp.Section) (*signalpb.Track, error) {
-	s.Stereo, s.Continuous = p.add.GetStereo(), p.add.GetDisableDtx()
-	switch model.Codec(p.track) {
-	case signalpb.Codec_CODEC_UNSPECIFIED:
-		return s.Publish(p.track.Source, sdp.Codecs())
-	case vp9:
-		return p.acceptVP9(s)
-	default:
-		return s.Publish(p.track.Source, []signalpb.Codec{p.track.Codec})
-	}
-}
-
-// match gives tracks their sections: by the id that the client has announced, or else as in the
-// last offer, or else in order, since Firefox makes up other ids.
-func (ps *publications) match(offer *sdp.Offer) map[*publication]*sdp.Section {
-	sections := map[*publication]*sdp.Section{}
-	left := slices.DeleteFunc(slices.Clone(offer.Sections), func(s *sdp.Section) bool { return !s.Sends })
-	for _, fits := range []func(*publication, *sdp.Section) bool{
-		func(p *publication, s *sdp.Section) bool {
-			return p.track.Mid == s.MID && p.add.GetCid() == s.SentTrack()
-		},
-		func(p *publication, s *sdp.Section) bool { return p.track.Mid == "" && p.add.GetCid() == s.SentTrack() },
-		func(p *publication, s *sdp.Section) bool { return p.track.Mid == s.MID },
-		func(p *publication, _ *sdp.Section) bool { return p.track.Mid == "" },
-	} {
-		left = slices.DeleteFunc(left, func(s *sdp.Section) bool {
-			p := ps.find(func(p *publication) bool { return sections[p] == nil && kindOf(p.track) == s.Kind && fits(p, s) })
-			if p != nil {
-				sections[p] = s
-			}
-			return p != nil
-		})
-	}
-	return sections
-}
-
-// complete adds what a section says of its track. The RIDs stand for a quarter, a half and the full size.
-func (p *publication) complete(offered *signalpb.Track) {
-	layers, sizes := slices.Clone(offered.Layers), p.track.Layers
-	p.track.Codec, p.track.BetterCodecs, p.track.Scalable = offered.Codec, offered.BetterCodecs, isScalable(offered, len(sizes))
-	if p.track.Scalable {
-		sizes[0].Rid, sizes[0].Ssrc, sizes[0].RtxSsrc = layers[0].Rid, layers[0].Ssrc, layers[0].RtxSsrc
-		return
-	}
-	slices.SortStableFunc(layers, func(a, b *signalpb.Layer) int { return strings.Index("qhf", a.Rid) - strings.Index("qhf", b.Rid) })
-	for i, l := range layers {
-		size := sizes[max(len(sizes)-len(layers)+i, 0)]
-		l.Width, l.Height, l.Bitrate = size.Width, size.Height, size.Bitrate
-	}
-	p.track.Layers = layers
 }
 
 func (ps *publications) publish(fresh []*publication) {
@@ -256,36 +157,9 @@ func (ps *publications) unpublish(p *publication) {
 func (ps *publications) stopTrack(p *publication, why string) {
 	if !p.ended {
 		ps.unpublish(p)
-		ps.tellOutcome(&livekitpb.Outcome{Code: livekitpb.Outcome_CODE_UNSUPPORTED, Message: why, Repeats: &livekitpb.Outcome_AddTrack{AddTrack: p.add}})
+		ps.refuse(&livekitpb.Outcome{Code: livekitpb.Outcome_CODE_UNSUPPORTED, Message: why, Repeats: &livekitpb.Outcome_AddTrack{AddTrack: p.add}})
 		ps.tell(p)
 	}
-}
-
-func (ps *publications) mute(m *livekitpb.Mute) {
-	p := ps.withSID(m.GetSid())
-	if p == nil {
-		return
-	}
-	p.track.Muted, p.silenced, ps.unsaved = m.GetMuted(), false, true
-	ps.askToMute(p)
-}
-
-func (ps *publications) askToMute(p *publication) {
-	ps.changes.add(func() *signalpb.Change {
-		if p.track.Id == 0 || p.ended {
-			return nil
-		}
-		return &signalpb.Change{Kind: &signalpb.Change_Mute{Mute: &signalpb.Mute{Track: p.track.Id, Muted: p.track.Muted}}}
-	}, func(_ *signalpb.Event, why *signalpb.Error) {
-		if why != nil {
-			ps.silence(p)
-		}
-	})
-}
-
-func (ps *publications) silence(p *publication) {
-	p.track.Muted, p.silenced = true, true
-	ps.tell(p)
 }
 
 // note gives the client's tracks their ids, and passes on what others have done to them.
@@ -295,9 +169,7 @@ func (ps *publications) note(event *signalpb.Event) {
 			p.track.Id, ps.unsaved = t.Id, true
 		}
 	}
-	if p := ps.withID(event.GetMuted().GetTrack()); p != nil && event.GetActor() != ps.self.GetId() {
-		ps.silence(p)
-	}
+	ps.noteMute(event)
 	if p := ps.withID(event.GetUnpublished().GetTrack()); p != nil && !p.ended {
 		p.ended = true
 		ps.tell(p)
@@ -318,7 +190,7 @@ func (ps *publications) tell(p *publication) {
 	if p.ended {
 		ps.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_TrackEnded{TrackEnded: &livekitpb.TrackRef{Sid: p.sid}}})
 	} else if p.silenced {
-		ps.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Mute{Mute: &livekitpb.Mute{Sid: p.sid, Muted: true}}})
+		ps.tellMuted(p)
 	}
 }
 
@@ -348,6 +220,10 @@ func (ps *publications) repeat() {
 func (ps *publications) tick() {
 	ps.all = slices.DeleteFunc(ps.all, func(p *publication) bool {
 		p.age++
-		return p.track.Mid == "" && p.age > announcementTicks
+		lapsed := p.track.Mid == "" && p.age > announcementTicks
+		if lapsed {
+			ps.stopTrack(p, "no offer has had a section for the track")
+		}
+		return lapsed
 	})
 }

@@ -3,6 +3,7 @@ package rtc
 import (
 	"bytes"
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -18,7 +19,7 @@ const keylessOwner = `epoch:2 attached{attachment:2 participant:3 room:"r" route
 // benchOf is a connected call of one SDK's, whose packet "a" has committed.
 func benchOf(t *testing.T, sdk string) *bench {
 	b := newBench(t)
-	b.hello.Client = &livekitpb.Hello_Client{Sdk: int32(slices.Index(sdks, sdk))}
+	b.hello.Client.Sdk = int32(slices.Index(sdks, sdk))
 	b.connect()
 	b.sends("a")
 	b.commit()
@@ -57,7 +58,7 @@ func (b *bench) restartsSCTP(tsn uint32) {
 	server, received := b.up.channels.Summary(), uint32(b.up.channels.Receipt())
 	say(0, server.OwnTag, 0, typeCookie<<24|4)
 	c.channels = datachannel.Restore(b.now, datachannel.Config{
-		Lossy: lossyLabel, MaxMessage: maxPacket, ReceiveLossy: func([]byte) {},
+		Lossy: lossyLabel, MaxMessage: maxPacket, Random: rand.Uint32, ReceiveLossy: func([]byte) {},
 		Write: func(packet []byte) { c.outbound = append(c.outbound, c.records.Seal(packet)) },
 	}, &livekitpb.Association{
 		OwnTag: tag, PeerTag: server.OwnTag, NextTsn: tsn, Received: received, Exact: true,

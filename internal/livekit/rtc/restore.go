@@ -64,7 +64,6 @@ func (n *negotiator) restore(state *livekitpb.Call) {
 	}
 }
 
-// restore keeps a track muted if either the room or the last gateway had it so. A client that differs says so again.
 func (ps *publications) restore(state *livekitpb.Call) {
 	ps.serial = state.Serial
 	if state.Restricted {
@@ -73,12 +72,18 @@ func (ps *publications) restore(state *livekitpb.Call) {
 	for _, saved := range state.Publications {
 		p := ps.add(saved.Add, saved.Serial)
 		p.ended, p.silenced, p.watched, p.track.Muted = saved.Ended, saved.Silenced, saved.Published, saved.Muted
-		p.fellBack = saved.FellBack
+		p.fellBack, p.mutingFrom = saved.FellBack, saved.MutingFrom
 		switch i := slices.IndexFunc(ps.roster.Tracks, func(t *signalpb.Track) bool { return ps.owns(t) && ps.meeting.TrackSID(t) == p.sid }); {
 		case i >= 0:
 			p.track = proto.CloneOf(ps.roster.Tracks[i])
-			p.silenced = p.silenced || p.track.Muted && !saved.Muted
-			p.track.Muted = p.track.Muted || saved.Muted
+			if lastRelease := state.Position == 0; lastRelease && saved.Muted { // It does not say what is undecided, and a mute is the safe side.
+				p.mutingFrom = ps.session.NextCounter()
+			}
+			if p.mutingFrom != 0 {
+				p.track.Muted = saved.Muted
+			} else {
+				p.silenced = p.track.Muted && (saved.Silenced || !saved.Muted)
+			}
 		case saved.Published || saved.Ended:
 			p.ended, p.track.Mid = true, saved.Mid
 		}
@@ -99,7 +104,7 @@ func (ps *publications) reconcile() {
 			ps.unpublish(&publication{track: t})
 			continue
 		}
-		if p.track.Muted && !t.Muted {
+		if p.mutingFrom != 0 && p.track.Muted != t.Muted {
 			ps.askToMute(p)
 		}
 		if ps.audience != nil || ps.restricted && t.Viewers == nil {
@@ -110,25 +115,45 @@ func (ps *publications) reconcile() {
 
 func (ss *subscriptions) restore(state *livekitpb.Call, playing []*signalpb.Subscription) {
 	// Any SSRC may have been announced before, and the last description may not have arrived.
-	ss.placements, ss.known, ss.placed = 1, 1, map[uint32]bool{}
+	ss.placements, ss.known = 1, 1
 	for i := range ss.slots {
 		ss.slots[i].ssrc = ss.ssrc(i)
 	}
 	for _, sub := range playing {
 		ss.note(sub)
 	}
-	maps.Copy(ss.orders, state.Orders)
 	for _, p := range state.Placements {
 		for len(ss.slots) <= int(p.Slot) {
 			ss.slots = append(ss.slots, slot{kind: sdp.Video})
 		}
-		s, of := &ss.slots[p.Slot], wish{contrary: !state.AutoSubscribe}
-		s.track, s.ssrc, s.mid, ss.placed[p.Track] = p.Track, p.Ssrc, p.Mid, true
+		s := &ss.slots[p.Slot]
+		s.track, s.ssrc, s.mid = p.Track, p.Ssrc, p.Mid
 		if s.playing == s.track && s.ssrc == ss.ssrc(int(p.Slot)) {
-			of.settings = &livekitpb.TrackSettings{Quality: livekitpb.VideoQuality(s.layer)}
+			ss.byTrack[p.Track] = wish{settings: &livekitpb.TrackSettings{Quality: livekitpb.VideoQuality(s.layer)}}
 		} else {
 			s.since = ss.placements + 1
 		}
-		ss.byTrack[p.Track] = of
+	}
+	ss.reserved = state.ReservedSections
+	ss.wishes.restore(state)
+}
+
+func (w *wishes) restore(state *livekitpb.Call) {
+	maps.Copy(w.orders, state.Orders)
+	contrary := state.Choices.GetContrary()
+	if state.Choices == nil {
+		w.placed = map[uint32]bool{}
+		for _, p := range state.Placements {
+			w.placed[p.Track] = true
+		}
+		if !state.AutoSubscribe {
+			contrary = slices.Collect(maps.Keys(w.placed))
+		}
+	}
+	for _, id := range contrary {
+		w.byTrack[id] = wish{contrary: true, settings: w.byTrack[id].settings}
+	}
+	for _, id := range state.Choices.GetDisabled() {
+		w.byTrack[id] = wish{contrary: w.byTrack[id].contrary, settings: &livekitpb.TrackSettings{Disabled: true}}
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/gateway/delegate"
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/livekit/model"
@@ -49,8 +48,12 @@ type bench struct {
 	client   *dataClient
 	// own has her messages that have committed.
 	own []*signalpb.Event
+	// lastData is the last datagram for her, and keptAfter is where the owner has been asked to keep her feed from.
+	lastData  *clusterpb.Dtls
+	keptAfter uint64
 }
 
+func (b *bench) HasRead(position uint64)  { b.keptAfter = position }
 func (b *bench) Charge(int) time.Duration { return 0 }
 func (b *bench) Close(*signalpb.Goodbye)  {}
 func (b *bench) Send(m *signalpb.ClientMessage) {
@@ -65,7 +68,7 @@ func (b *bench) SendDTLS(_ uint64, m *clusterpb.Dtls) {
 	if m.GetHandover() != nil {
 		b.answered = append(b.answered, m.GetHandover())
 	} else if m.GetDatagram() != nil && b.client != nil {
-		b.client.inbound = append(b.client.inbound, m.GetDatagram())
+		b.client.inbound, b.lastData = append(b.client.inbound, m.GetDatagram()), m
 	}
 }
 
@@ -104,17 +107,47 @@ func (b *bench) open(hello *signalpb.ClientMessage, inbox session.Client) (deleg
 }
 
 // fakeWire keeps what is sent.
-type fakeWire struct{ output *actor.Mailbox[[]byte] }
+type fakeWire struct {
+	output [][]byte
+	// pings have yet to be answered. None is while the wire is stalled.
+	pings   []func()
+	stalled bool
+	// end says how it was closed, if it was.
+	end string
+}
 
-func (w fakeWire) Queue(head []byte, _ ...[]byte) { w.output.Post(head) }
-func (fakeWire) Flush()                           {}
-func (fakeWire) End([]byte) bool                  { return true }
-func (fakeWire) Ping(func())                      {}
+func (w *fakeWire) Queue(head []byte, _ ...[]byte) { w.output = append(w.output, head) }
+func (*fakeWire) Flush()                           {}
+func (w *fakeWire) Ping(answered func())           { w.pings = append(w.pings, answered) }
 
-func newSocket() *socket { return &socket{fakeWire{actor.NewMailbox[[]byte]()}} }
+func (w *fakeWire) End([]byte) bool {
+	w.end = "with a Close frame"
+	return true
+}
 
-// sent returns what has been sent since the last call.
-func (s *socket) sent() [][]byte { return s.wire.(fakeWire).output.Take() }
+func (w *fakeWire) Abandon() { w.end = "abruptly" }
+
+func newSocket() *socket { return &socket{wire: new(fakeWire)} }
+
+func (s *socket) fake() *fakeWire { return s.wire.(*fakeWire) }
+
+// sent returns what the client has read since the last call.
+func (s *socket) sent() (all [][]byte) {
+	if w := s.fake(); !w.stalled {
+		all, w.output = w.output, nil
+	}
+	return all
+}
+
+func (s *socket) answerPings() {
+	if s == nil || s.fake().stalled {
+		return
+	}
+	w := s.fake()
+	for ; len(w.pings) > 0; w.pings = w.pings[1:] {
+		w.pings[0]()
+	}
+}
 
 func newBench(t testing.TB) *bench {
 	b := &bench{TB: t}
@@ -122,7 +155,7 @@ func newBench(t testing.TB) *bench {
 	if err != nil {
 		t.Fatal(err)
 	}
-	h := &hello{Hello: parse(&livekitpb.Hello{}, `settings{auto_subscribe:true}`)}
+	h := &hello{Hello: parse(&livekitpb.Hello{}, `settings{auto_subscribe:true} client{protocol:16}`)}
 	b.call = newCall(time.Now(), testServer, h, d, d, &signalpb.Recalled{Roster: d.First().GetRoster()})
 	b.socket, b.up.keyed = newSocket(), true
 	t.Cleanup(b.cancel)

@@ -170,7 +170,7 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request) error {
 		}
 		return err
 	}
-	if l := s.accept(w, r); l != nil {
+	if l := s.accept(w, r, h); l != nil {
 		s.run(c, l, func() { c.welcome(l.socket) })
 	} else {
 		s.run(c, nil, func() { c.welcome(nil) })
@@ -180,7 +180,7 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request) error {
 
 // resume goes on with a call that is here, or else takes it over. A client whose call can be neither must join again.
 func (s *Server) resume(w http.ResponseWriter, r *http.Request, h *hello) {
-	l := s.accept(w, r)
+	l := s.accept(w, r, h)
 	if l == nil {
 		return
 	}

@@ -58,8 +58,9 @@ func (c *call) resume(sock *socket, h *hello) {
 	resumed := &livekitpb.Resumed{IceServers: c.up.iceServers(), Server: model.Server(), LastSequence: max(c.messages.order.last, 1)}
 	c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Resumed{Resumed: resumed}})
 	c.renewKeys()
+	c.awaitRestart()
 	c.publications.repeat()
-	c.news.repeat()
+	c.news.repeat(c.server.toldBy(h))
 	c.negotiator.repeat()
 	c.subscriptions.barred = nil
 	c.reportDevice()
@@ -69,6 +70,24 @@ func (c *call) resume(sock *socket, h *hello) {
 	for _, conn := range c.connections() {
 		conn.silence = 0
 		conn.session.ExpectRestart()
+	}
+}
+
+// awaitRestart holds packets back until a resume has shown that it will last. If livekit-client has an offer open, it
+// cannot restart ICE and joins again instead. Her token then says exactly which packets her next session must be given.
+func (c *call) awaitRestart() {
+	c.deliveries.resuming = c.hello.onJS() && c.negotiator.last != nil
+	sock := c.socket
+	c.after(restartWait, func() {
+		if c.socket == sock {
+			c.endResume()
+		}
+	})
+}
+
+func (c *call) endResume() {
+	if c.deliveries.resuming && !c.left {
+		c.deliveries.resuming, c.unsaved = false, true
 	}
 }
 
@@ -90,7 +109,9 @@ func (c *call) fromClient(m *livekitpb.FromClient) {
 	c.vouch()
 	switch kind := m.GetKind().(type) {
 	case *livekitpb.FromClient_Offer:
-		c.negotiator.takeOffer(kind.Offer)
+		if restarts := c.negotiator.takeOffer(kind.Offer); restarts {
+			c.endResume()
+		}
 	case *livekitpb.FromClient_Answer:
 		c.negotiator.takeAnswer(kind.Answer)
 	case *livekitpb.FromClient_AddTrack:
@@ -108,7 +129,7 @@ func (c *call) fromClient(m *livekitpb.FromClient) {
 	case *livekitpb.FromClient_UpdateSelf:
 		c.profile.update(kind.UpdateSelf)
 	case *livekitpb.FromClient_Leave:
-		c.eviction.told = !c.eviction.asked.IsZero() // She may be leaving to join again.
+		c.eviction.told = !c.eviction.asked.IsZero() || c.deliveries.resuming // She may be leaving to join again.
 		c.readLastPackets(lastPacketsWait)
 	case *livekitpb.FromClient_OldPing:
 		c.sendOldPong()
@@ -166,6 +187,11 @@ func (c *call) askForResume() {
 		})
 		return
 	}
-	leave := &livekitpb.Leave{Reason: livekitpb.DisconnectReason_MIGRATION, Next: livekitpb.Leave_NEXT_RESUME}
-	c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Leave{Leave: leave}})
+	if c.hello.understandsResume() {
+		leave := &livekitpb.Leave{Reason: livekitpb.DisconnectReason_MIGRATION, Next: livekitpb.Leave_NEXT_RESUME}
+		c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Leave{Leave: leave}})
+	}
+	if !c.hello.resumesWhenAsked() {
+		c.socket.close()
+	}
 }

@@ -26,11 +26,18 @@ type wire interface {
 	Queue(head []byte, tail ...[]byte)
 	Flush()
 	End(last []byte) bool
+	Abandon()
 	Ping(answered func())
 }
 
 // socket is a client's WebSocket. Nothing waits for the client to read, and a nil socket drops what it is sent.
-type socket struct{ wire }
+type socket struct {
+	wire
+	// abrupt says that it is closed with no Close frame.
+	abrupt bool
+}
+
+func (h *hello) socketOn(w wire) *socket { return &socket{wire: w, abrupt: h.ignoresCloseFrame()} }
 
 func (s *socket) send(m *livekitpb.ToClient) {
 	if s != nil {
@@ -41,7 +48,12 @@ func (s *socket) send(m *livekitpb.ToClient) {
 
 // close comes after all that has been sent.
 func (s *socket) close() {
-	if s != nil {
+	switch {
+	case s == nil:
+	case s.abrupt: // A reset could overtake what the client has yet to read.
+		s.Ping(s.Abandon)
+		time.AfterFunc(lastWordsWait, s.Abandon)
+	default:
 		s.End(nil)
 	}
 }
@@ -58,13 +70,13 @@ type listener struct {
 }
 
 // accept returns nil if it has answered with an error. Nothing is read or written until start.
-func (s *Server) accept(w http.ResponseWriter, r *http.Request) *listener {
+func (s *Server) accept(w http.ResponseWriter, r *http.Request, h *hello) *listener {
 	conn, err := websocket.Accept(w, r)
 	if err != nil {
 		return nil
 	}
 	conn.SetLimits(maxSignal, maxUnsent)
-	l := &listener{server: s, conn: conn, socket: &socket{conn}, allowance: rate.NewLimiter(inputRate, inputBurst), release: s.Hold(r)}
+	l := &listener{server: s, conn: conn, socket: h.socketOn(conn), allowance: rate.NewLimiter(inputRate, inputBurst), release: s.Hold(r)}
 	s.listeners.Store(l, nil)
 	return l
 }
@@ -77,6 +89,9 @@ func (l *listener) start(r *runner) {
 
 func (l *listener) Receive(encoded []byte) (pause time.Duration) {
 	r, m := l.runner, new(livekitpb.FromClient)
+	if r == nil {
+		return 0
+	}
 	pause = r.session.Charge(len(encoded) / signalDiscount)
 	if pause > 0 {
 		return pause

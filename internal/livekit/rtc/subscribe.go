@@ -46,9 +46,12 @@ type subscriptions struct {
 	wanted  []*signalpb.Track
 	// placements counts the descriptions, and the client has applied the first known of them.
 	placements, known int
-	// idle counts the last description's sections that could receive, and do not.
-	idle      map[sdp.Kind]int
+	// idle has the kinds of the last description's sections that could receive, and do not, by MID. Some of those are reserved.
+	idle      map[string]sdp.Kind
+	reserved  []*livekitpb.Placement
 	confirmed *signalpb.Route
+	// unlist has the client take a track for unpublished, and then for published anew.
+	unlist func(*signalpb.Track)
 	// revision rises with each change of the above. Most steps bring none, and catchUp has then nothing to do since it saw caughtUp.
 	revision, caughtUp int
 }
@@ -78,6 +81,7 @@ func (ss *subscriptions) decide() {
 	}
 	ss.revision++
 	ss.tellBarred()
+	ss.releaseSections()
 	ss.takeAddedSlots()
 	videos := ss.best(sdp.Video, room.MaxTiles)
 	if have := len(ss.slots) - room.MaxAudioSlots; len(videos) > have {
@@ -187,10 +191,11 @@ func (ss *subscriptions) outdated() (lacking map[sdp.Kind]int, outdated bool) {
 	for i, s := range ss.slots {
 		outdated = outdated || s.track != 0 && (ss.want(s.track) == nil || s.ssrc != ss.ssrc(i))
 	}
-	lacking = countKinds(ss.unplaced())
-	for kind, tracks := range lacking {
-		tracks = min(tracks, len(ss.free(kind)))
-		outdated, lacking[kind] = outdated || tracks > 0, max(tracks-ss.idle[kind], 0)
+	lacking = map[sdp.Kind]int{}
+	for _, kind := range mediaKinds {
+		tracks := slices.DeleteFunc(ss.unplaced(), func(t *signalpb.Track) bool { return kindOf(t) != kind })
+		tracks = tracks[:min(len(tracks), len(ss.free(kind)))]
+		outdated, lacking[kind] = outdated || len(tracks) > 0, ss.sectionsLacking(kind, tracks)
 	}
 	return lacking, outdated
 }
@@ -201,15 +206,15 @@ func (ss *subscriptions) place(offer *sdp.Offer) (sids map[string]string) {
 	ss.placements++
 	ss.revision++
 	open := slices.DeleteFunc(slices.Clone(offer.Sections), func(s *sdp.Section) bool { return !s.Receives })
+	ss.keepReservationsIn(open)
 	for _, t := range ss.unplaced() {
-		rested := slices.IndexFunc(open, func(section *sdp.Section) bool {
-			return section.Kind == kindOf(t) && !slices.ContainsFunc(ss.slots, func(s slot) bool { return s.mid == section.MID })
-		})
-		if free := ss.free(kindOf(t)); rested >= 0 && free != nil {
-			ss.slots[free[0]] = slot{kind: kindOf(t), track: t.Id, mid: open[rested].MID}
+		if free := ss.free(kindOf(t)); free != nil {
+			if mid := ss.takeSection(t, open); mid != "" {
+				ss.slots[free[0]] = slot{kind: kindOf(t), track: t.Id, mid: mid}
+			}
 		}
 	}
-	sids, ss.idle = map[string]string{}, map[sdp.Kind]int{}
+	sids, ss.idle = map[string]string{}, map[string]sdp.Kind{}
 	for i := range ss.slots {
 		s := &ss.slots[i]
 		t, at := ss.want(s.track), slices.IndexFunc(open, func(section *sdp.Section) bool { return section.MID == s.mid })
@@ -218,6 +223,7 @@ func (ss *subscriptions) place(offer *sdp.Offer) (sids map[string]string) {
 			t = nil
 		}
 		if t == nil || at < 0 {
+			ss.reserve(s)
 			s.track, s.mid = 0, ""
 			continue
 		}
@@ -229,7 +235,7 @@ func (ss *subscriptions) place(offer *sdp.Offer) (sids map[string]string) {
 	}
 	for _, section := range open {
 		if sids[section.MID] == "" {
-			ss.idle[section.Kind]++
+			ss.idle[section.MID] = section.Kind
 		}
 	}
 	return sids

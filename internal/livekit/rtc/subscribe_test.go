@@ -36,7 +36,7 @@ func (b *bench) renewSpent(fresh *uint32) {
 		return
 	}
 	route := proto.CloneOf(b.session.Route())
-	route.Confirm = true // No Route follows the confirmation.
+	route.Confirm, route.Keyed = true, b.up.keyed // No Route follows the confirmation.
 	for _, ssrc := range b.spent {
 		route.Ssrcs[slices.Index(route.Ssrcs, ssrc)], *fresh = *fresh, *fresh+2
 	}

@@ -53,9 +53,8 @@ type takenSession struct {
 }
 
 func (s *Server) newTakeover(h *hello) (*takeover, error) {
-	t := &takeover{server: s, hello: h, state: new(livekitpb.Call), asker: rand.Uint64() | 1}
-	plain, err := s.Sealer.Open(h.claims.Call, sealContext(h.claims.Video.Room, h.claims.Subject))
-	if err != nil || proto.Unmarshal(plain, t.state) != nil || len(t.state.Connections) == 0 {
+	t := &takeover{server: s, hello: h, state: s.summaryIn(h), asker: rand.Uint64() | 1}
+	if t.state == nil {
 		return nil, errors.New("the token has no call that can move")
 	}
 	own := t.state.Connections[0].Resume
@@ -148,6 +147,7 @@ func (t *takeover) build(now time.Time) error {
 	main, last, summary := t.sessions[0], t.sessions[len(t.sessions)-1], t.state
 	if t.handover != nil {
 		t.state = t.handover.Call
+		t.state.Updates = t.handover.Updates // The last release has them only there.
 	}
 	t.hello.twoConnections, t.hello.Settings = main != last, &livekitpb.Hello_Settings{AutoSubscribe: t.state.AutoSubscribe}
 	c := newCall(now, t.server, t.hello, main.session, last.session, main.has)
@@ -158,7 +158,9 @@ func (t *takeover) build(now time.Time) error {
 			return err
 		}
 	}
+	c.tokenReadsFrom, c.news.known = summary.Connections[0].Resume.Position, 0
 	c.negotiator.restore(t.state)
+	c.profile.restore(t.state.Updates)
 	c.publications.restore(t.state)
 	c.subscriptions.restore(t.state, last.has.GetSubscriptions())
 	c.messages.fencing, c.messages.order.last, c.messages.outbox.decided = true, t.state.Committed, t.state.Committed
@@ -167,19 +169,20 @@ func (t *takeover) build(now time.Time) error {
 	return nil
 }
 
-// restoreDeliveries takes the position that the client's token has.
+// restoreDeliveries takes the position that the client's token has. The owner knows a later one, unless it has lost that, or either is of the last release.
 func (t *takeover) restoreDeliveries(from uint64) {
-	ds := t.call.deliveries
-	ds.floor, ds.had = from, t.state.Delivered
+	ds, main, has := t.call.deliveries, t.sessions[0].has, t.sessions[len(t.sessions)-1].has
+	ds.floor, ds.had = from, max(t.state.Delivered, has.GetAcknowledgedThrough())
 	switch {
 	case t.handover != nil:
-		if ds.had > from { // What SCTP has in hand came after the token's position.
-			ds.sent = []parcel{{position: from + 1, receipt: ds.to.channels.Receipt()}}
-		}
-	case t.hello.GetClient().GetSdk() == goSDK: // It neither says what it has had, nor drops a copy. So it gets what no gateway can have had.
-		ds.had = cmp.Or(t.sessions[0].has.GetFedThrough(), t.sessions[0].has.GetRoster().GetPosition())
+		ds.handed = new(ds.to.channels.Receipt())
+	case t.hello.GetClient().GetSdk() == goSDK: // It neither says what it has had, nor drops a copy. So it gets what has never been sent.
+		ds.had = max(ds.had, cmp.Or(has.GetSentThrough(), main.GetFedThrough(), main.GetRoster().GetPosition()))
 	default:
 		ds.inheriting, ds.waits = true, ds.now.Add(syncWait)
+		if time.Duration(has.GetSentAgeMs())*time.Millisecond >= numberMemory {
+			ds.forgotten = has.GetSentThrough()
+		}
 	}
 }
 
@@ -198,9 +201,7 @@ func (t *takeover) begin(sock *socket) {
 	c.up.fence(func() {
 		c.messages.fenced()
 		c.publications.reconcile()
-		for _, m := range t.handover.GetUpdates() {
-			c.profile.update(m)
-		}
+		c.profile.fenced()
 	})
 	c.after(syncWait, func() { c.subscriptions.placed, c.subscriptions.changed = nil, true })
 	c.resume(sock, t.hello)
@@ -221,13 +222,20 @@ func (t *takeover) replay() {
 			}
 		}
 	}
+	// This comes before any datagram, which would otherwise say that the client lacks nothing.
+	c.recapSince(t.server.toldBy(t.hello), c.self.GetId(), past)
+	c.messages.ledger.carried = t.state.Carried
+	c.up.channels.Keep(c.now, t.state.Carried)
 	for _, event := range past {
 		ofThisAssociation := event.Position > t.state.Restart.GetPosition() //mutant:marks-since-restart
 		if event.GetActor() == c.self.GetId() && ofThisAssociation {
 			c.messages.noteCommitted(event)
 		}
+		if t.state.Position != 0 && event.Position > t.state.Position {
+			c.profile.note(event)
+			c.publications.noteMute(event)
+		}
 	}
-	c.recap(c.self.GetId(), past)
 	for i, conn := range c.connections() {
 		conn.fromRoom(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Attached{Attached: conn.session.First()}})
 		for _, m := range t.sessions[i].heard {

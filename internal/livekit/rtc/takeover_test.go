@@ -25,6 +25,7 @@ func (b *bench) lastToken() (claims access.Claims) {
 		if m.GetToken() == "" {
 			continue
 		}
+		claims = access.Claims{}
 		if _, _, err := jwt.NewParser().ParseUnverified(m.GetToken(), &claims); err != nil {
 			b.Fatal(err)
 		}

@@ -17,15 +17,17 @@ const (
 	fallbackTicks = 2
 )
 
-// takesVP9 reports whether the client may publish that. One that follows no change of codec cannot fall back from it either.
+// takesVP9 reports whether the client may publish that. It must be able to fall back from it, unless it would offer nothing else.
 func (s *participantSession) takesVP9() bool {
-	return s.version() >= version.ScalableTracks && s.hello.player() == sdp.FollowsCodecs
+	fallsBack := s.hello.player() == sdp.FollowsCodecs && s.hello.offersWhenAsked()
+	return s.version() >= version.ScalableTracks && (fallsBack || s.hello.onRust())
 }
 
-// acceptVP9 takes the section of a track that was announced as VP9.
+// acceptVP9 takes the section of a track that was announced as VP9. One that cannot change its codec is a track of VP9 itself.
 func (p *publication) acceptVP9(s *sdp.Section) (*signalpb.Track, error) {
 	s.OneStream = p.fellBack && p.track.Scalable
-	if !s.Offers([]signalpb.Codec{vp8}) { // The Rust SDK offers nothing else, so its track is one of VP9 itself.
+	// The Rust SDK offers nothing else. LiveKit's encryption depends on the codec, and some viewers go by the one that was announced.
+	if !s.Offers([]signalpb.Codec{vp8}) || p.add.GetEncryption() != 0 {
 		return s.Publish(p.track.Source, []signalpb.Codec{vp9})
 	}
 	first, second := vp9, vp8

@@ -56,3 +56,30 @@ func TestATrackOfVP9FallsBackForGoodOnceSomebodyCannotPlayIt(t *testing.T) {
 		t.Error("another gateway has changed the track back")
 	}
 }
+
+func TestVP9IsListedOnlyForAClientThatCanLeaveIt(t *testing.T) {
+	for query, want := range map[string]bool{"sdk=js&version=2.15.4": false, "sdk=js&version=2.26.3": true, "sdk=android&version=2.30.0": false, "sdk=node": true} {
+		b := benchAs(t, query)
+		b.hello.twoConnections = true
+		b.told()
+		b.welcome(b.socket)
+		listed := slices.ContainsFunc(b.told()[0].GetJoined().GetPublishCodecs(), func(c *livekitpb.Codec) bool { return c.Mime == "video/VP9" })
+		if listed != want {
+			t.Errorf("for %s with two connections, VP9 is listed: %v", query, listed)
+		}
+	}
+}
+
+func TestAnEncryptedTrackKeepsItsCodec(t *testing.T) {
+	b := newBench(t)
+	b.clientSays(`add_track{cid:"x" type:VIDEO source:CAMERA encryption:1 encodings{codec:"vp9"} layers{width:640} layers{width:320}}`)
+	first := b.asksFor()
+	b.commit()
+	b.roomSays(`playable{}`)
+	for range 2 * fallbackTicks {
+		b.negotiator.tick()
+	}
+	if later := b.asksFor(); later != first {
+		t.Errorf("the answer has begun with the payload type %s, and now does with %s", first, later)
+	}
+}

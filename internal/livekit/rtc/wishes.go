@@ -10,6 +10,9 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
+// maxTokenChoices is how many tracks a token lists as chosen.
+const maxTokenChoices = 512
+
 var mediaKinds = []sdp.Kind{sdp.Audio, sdp.Video}
 
 func kindOf(t *signalpb.Track) sdp.Kind {
@@ -23,6 +26,8 @@ func kindOf(t *signalpb.Track) sdp.Kind {
 type wish struct {
 	// contrary says that it departs from its default, which is to receive all or none.
 	contrary bool
+	// dropped says that its app has unsubscribed.
+	dropped bool
 	// unplayable says that it lacks the track's codec.
 	unplayable bool
 	settings   *livekitpb.TrackSettings
@@ -37,8 +42,10 @@ type wishes struct {
 	lists  int
 	// changed says that the decision may be out of date, and crowded that it has ever depended on who talks.
 	changed, crowded bool
-	// placed has the tracks that another gateway gave the client. It is to have only those until it says what it wants.
+	// placed is nil unless another gateway has not said what the client has chosen. Until its sync, it is to have only these tracks, which it had there.
 	placed map[uint32]bool
+	// withheld has the participants of whom the client has yet to be told.
+	withheld map[uint32]bool
 	// barred has the tracks that the client has been told it may not have, or is nil if it may have missed some of that.
 	barred map[uint32]bool
 	// orders says for some tracks whether the app's server has subscribed the client. That holds until the client chooses again.
@@ -75,21 +82,25 @@ func (w *wishes) order(m *livekitpb.Subscribe) {
 	w.changed, w.unsaved = true, true
 	for _, t := range w.roster.Tracks {
 		if slices.Contains(m.GetSids(), w.meeting.TrackSID(t)) {
-			w.orders[t.Id] = m.GetSubscribe()
+			of := w.byTrack[t.Id]
+			of.dropped = of.dropped && !m.GetSubscribe()
+			w.orders[t.Id], w.byTrack[t.Id] = m.GetSubscribe(), of
 		}
 	}
 }
 
 // overrule is choose for what the client asks for anew.
 func (w *wishes) overrule(m *livekitpb.Subscribe) {
-	sids, before := sidsOf(m), len(w.orders)
+	sids := sidsOf(m)
 	maps.DeleteFunc(w.orders, func(id uint32, _ bool) bool { return slices.Contains(sids, w.meeting.TrackSID(w.roster.Track(id))) })
-	w.unsaved = w.unsaved || len(w.orders) != before
+	w.unsaved = true
 	w.choose(m)
 }
 
 func (w *wishes) choose(m *livekitpb.Subscribe) {
-	unknown := w.edit(sidsOf(m), func(of *wish) { of.contrary = m.GetSubscribe() != w.hello.GetSettings().GetAutoSubscribe() })
+	unknown := w.edit(sidsOf(m), func(of *wish) {
+		of.contrary, of.dropped = m.GetSubscribe() != w.hello.GetSettings().GetAutoSubscribe(), !m.GetSubscribe()
+	})
 	for sid := range unknown {
 		if m.GetSubscribe() {
 			w.tellFailed(sid, livekitpb.SubscribeFailed_WHY_NOT_FOUND)
@@ -100,21 +111,45 @@ func (w *wishes) choose(m *livekitpb.Subscribe) {
 func (w *wishes) adjust(m *livekitpb.TrackSettings) {
 	sids := m.GetSids()
 	m.Sids = nil
-	w.edit(sids, func(of *wish) { of.settings = m })
+	w.edit(sids, func(of *wish) {
+		w.unsaved = w.unsaved || of.settings.GetDisabled() != m.GetDisabled() && !w.hello.syncsDisabled()
+		of.settings = m
+	})
 }
 
-// sync takes a resumed client's word for all that it has chosen.
+// sync takes a resumed client's word for what it may have said into a dead socket, as far as its SDK says that.
 func (w *wishes) sync(m *livekitpb.Sync) {
-	w.placed = nil
+	w.placed, w.changed, w.unsaved = nil, true, true
 	for id, of := range w.byTrack {
-		of.contrary = false
-		if of.settings.GetDisabled() {
+		if w.hello.syncsChoices() {
+			of.contrary, of.dropped = false, false
+		}
+		if of.settings.GetDisabled() && w.hello.syncsDisabled() {
 			of.settings = nil
 		}
 		w.byTrack[id] = of
 	}
-	w.choose(m.GetSubscribe())
+	if w.hello.syncsChoices() {
+		w.choose(m.GetSubscribe())
+	}
 	w.adjust(&livekitpb.TrackSettings{Sids: m.GetDisabledSids(), Disabled: true})
+}
+
+// choices returns nil if they are not known, or are too many for a token.
+func (w *wishes) choices(whole bool) *livekitpb.Choices {
+	all := new(livekitpb.Choices)
+	for id, of := range w.byTrack {
+		if of.contrary {
+			all.Contrary = append(all.Contrary, id)
+		}
+		if of.settings.GetDisabled() && (whole || !w.hello.syncsDisabled()) {
+			all.Disabled = append(all.Disabled, id)
+		}
+	}
+	if w.placed != nil || !whole && len(all.Contrary)+len(all.Disabled) > maxTokenChoices {
+		return nil
+	}
+	return all
 }
 
 func (w *wishes) giveUp(t *signalpb.Track) {
@@ -147,7 +182,8 @@ func (w *wishes) best(kind sdp.Kind, slots int) (tracks []*signalpb.Track) {
 		} else if w.placed != nil {
 			wanted = w.placed[t.Id]
 		}
-		if wanted && !w.barred[t.Id] && kindOf(t) == kind && t.Participant != w.self.GetId() && w.self.GetGrants().GetSubscribe() {
+		allowed := !w.barred[t.Id] && !w.withheld[t.Participant] && t.Participant != w.self.GetId() && w.self.GetGrants().GetSubscribe()
+		if wanted && allowed && kindOf(t) == kind {
 			tracks = append(tracks, t)
 		}
 	}

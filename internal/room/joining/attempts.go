@@ -80,7 +80,7 @@ func (e *Entrance) Late(secret []byte, meeting epochs.Epoch, admission *clusterp
 	overtaken := time.Duration(present.GetAskedUs()-asked) * time.Microsecond
 	wantedLater := overtaken + time.Duration(admission.GetDelayUs()-present.GetDelayUs())*time.Microsecond
 	superseded := asked != 0 && present.GetAskedUs() != 0 && wantedLater > clockSpread+time.Duration(admission.GetAskedSlackUs())*time.Microsecond
-	if refusal := e.checkPrevious(identity, admission.GetPrevious()); refusal != nil { //mutant:previous-stay
+	if refusal := e.checkPrevious(identity, admission); refusal != nil { //mutant:previous-stay
 		return refusal
 	}
 	if LeadsBack(admission.GetTransferToken()) && e.meetings.Over(meeting) && e.meetings.GoesOn(meeting) {

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -57,17 +58,21 @@ func unanswered(m *logpb.Member) bool {
 
 // yields reports whether a session gives way to a join that continues an earlier one. It does if it may be that
 // client's own, whose answer was lost, or if it continues one from a still earlier meeting. Ids begin again in each log.
-func (e *Entrance) yields(session *logpb.DepartedParticipant, previous *signalpb.PreviousStay) bool {
+func (e *Entrance) yields(session *logpb.DepartedParticipant, admission *clusterpb.Admission) bool {
+	previous := admission.GetPrevious()
 	// A guest's epoch may be above the id of her own meeting.
 	alike := session.ContinuesMeetingId == previous.Life || previous.Participant == 0 && e.meetings.MeetingAt(epochs.Epoch(session.ContinuesMeetingId)) == e.meetings.MeetingAt(epochs.Epoch(previous.Life))
 	if session.ContinuesMeetingId != 0 && previous.Life != 0 && !alike {
 		return session.ContinuesMeetingId < previous.Life
 	}
-	return session.Unanswered && (session.MayContinue || session.Continues == Continued(previous))
+	// Some of LiveKit's SDKs keep one token for a series of attempts, however far the last one came.
+	mayBeOwn := session.Unanswered || admission.GetTransport().GetGatewayDtls()
+	return session.Unanswered && session.MayContinue || mayBeOwn && session.Continues == Continued(previous)
 }
 
 // checkPrevious refuses a join that would continue a session which has been put an end to.
-func (e *Entrance) checkPrevious(identity string, previous *signalpb.PreviousStay) *signalpb.Error {
+func (e *Entrance) checkPrevious(identity string, admission *clusterpb.Admission) *signalpb.Error {
+	previous := admission.GetPrevious()
 	if previous == nil {
 		return nil
 	}
@@ -95,7 +100,7 @@ func (e *Entrance) checkPrevious(identity string, previous *signalpb.PreviousSta
 		return e.whyOver(epochs.Epoch(previous.Life))
 	case last.GetRemoved() && e.Removal(identity) != nil && removedSince:
 		return refuse(signalpb.Error_CODE_FORBIDDEN, "you were removed from the room")
-	case order > 0 && !e.yields(last, previous), afterWait && !last.Removed && !last.Unanswered:
+	case order > 0 && !e.yields(last, admission), afterWait && !last.Removed && !last.Unanswered:
 		return JoinedElsewhere()
 	case logLacksIt && !e.meetings.Recovered(previous.Life, previous.Participant): //mutant:stay-lost
 		return SessionLost()

@@ -23,8 +23,8 @@ const (
 	mostAttempts              = 10
 )
 
-// android is the number of the SDK that a phone claims to be.
-const android = 3
+// A phone claims to be this release of the SDK for Android, which has that number and speaks that protocol.
+const android, androidRelease, androidProtocol = 3, "2.24.0", 13
 
 // retryDelay is livekit-client's wait before an attempt to resume.
 func retryDelay(failures int) time.Duration {
@@ -50,7 +50,8 @@ type signalling struct {
 
 func (s *signalling) dial() {
 	p := s.p
-	hello := &livekitpb.Hello{Client: &livekitpb.Hello_Client{Sdk: android}, Settings: &livekitpb.Hello_Settings{}, Resume: s.sid != "", ParticipantSid: s.sid}
+	claimed := &livekitpb.Hello_Client{Sdk: android, Version: androidRelease, Protocol: androidProtocol}
+	hello := &livekitpb.Hello{Client: claimed, Settings: &livekitpb.Hello_Settings{}, Resume: s.sid != "", ParticipantSid: s.sid}
 	packed := base64.URLEncoding.EncodeToString(session.Encode(&livekitpb.PackedHello{Hello: session.Encode(hello)}))
 	path, deadline := "/rtc/v1?"+url.Values{"access_token": {s.token}, "join_request": {packed}}.Encode(), p.cfg.Now()+attemptTimeout
 	go func() {

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -18,11 +19,29 @@ type calls struct {
 	audience *audience
 }
 
+// progress is how far a client's messages have come. Every datagram for her says so, and passes through the owner, so it outlasts her gateway.
+type progress struct {
+	acknowledged, sent uint64
+	// sentAt is on the room's clock.
+	sentAt time.Duration
+}
+
+// note forgets all at a datagram that says nothing, since a gateway of the last release then has her call.
+func (d *progress) note(m *clusterpb.Dtls, now time.Duration) {
+	if m.SentThrough != d.sent {
+		d.sentAt = now
+	}
+	d.acknowledged, d.sent = m.AcknowledgedThrough, m.SentThrough
+}
+
 // hear reports whether a gateway's message was for this part.
 func (c *calls) hear(s *Session, m *clusterpb.ToWorker) bool {
 	member, request := c.state.Member(s.person.id), m.GetRequest()
 	switch {
 	case !room.HasGatewayDTLS(member):
+		return false
+	case m.GetDtls().GetDatagram() != nil:
+		s.person.progress.note(m.GetDtls(), c.clock())
 		return false
 	case m.GetDtls().GetHandover() != nil:
 		c.relay(s, m.GetDtls().GetHandover())
@@ -64,6 +83,8 @@ func (c *calls) recall(s *Session) {
 		if recalled.Sessions == 1 {
 			recalled.FedThrough = s.person.fedThrough
 		}
+		d := s.person.progress
+		recalled.AcknowledgedThrough, recalled.SentThrough, recalled.SentAgeMs = d.acknowledged, d.sent, uint32((c.clock() - d.sentAt).Milliseconds())
 		c.tell(s, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Recalled{Recalled: recalled}})
 	})
 }

@@ -40,6 +40,7 @@ type presence struct {
 	resumedFrom uint64
 	// fedThrough is how far the log had committed at detachedAt.
 	fedThrough uint64
+	progress   progress
 	// readThrough is how far its client has read, if that was short of what it had been sent. Otherwise it is 0.
 	readThrough uint64
 }
