@@ -37,6 +37,8 @@ const (
 	stopped = 100 * time.Millisecond
 	// A track that comes in bursts is waited for longer, if they are at most this far apart.
 	longestWait = time.Second
+	// reserveSpan is how long a reserved slot waits for its talker, who may be further away than the others.
+	reserveSpan = 500 * time.Millisecond
 	// vacateAfter is how long an inaudible holder is still forwarded.
 	vacateAfter = 2 * time.Second
 )
@@ -53,6 +55,7 @@ type talkerSlot struct {
 	peak     int           // in the window that holds heard
 	lastPeak int           // in the window before it
 	heard    time.Duration // its last audible packet
+	reserved bool          // its track has yet to send a packet
 	pausing  bool          // its last packet was well below its peaks
 	disputed bool          // the last call of Follow lacked it
 	activity activity
@@ -134,6 +137,7 @@ func (s *Selector) Observe(track uint32, sound Sound, now time.Duration) (int, b
 				own.peak, own.heard = max(own.peak, loudness), now
 			}
 			own.sender, own.pausing = sound.Sender, loudness+clearMargin <= max(own.peak, own.lastPeak)
+			own.reserved = false
 			own.activity.hear(loudness, sound.Duration, now)
 			own.observe(sound, now)
 			return i, true
@@ -142,7 +146,7 @@ func (s *Selector) Observe(track uint32, sound Sound, now time.Duration) (int, b
 	if loudness < audible {
 		return 0, false
 	}
-	i, held := s.quietest(now)
+	i, held := s.quietest(loudness, now)
 	// Levels are the sender's word, so nobody's tracks keep every slot from somebody who speaks.
 	switch holder := s.talkerSlots[i].sender; {
 	case holder == sound.Sender:
@@ -180,10 +184,13 @@ func (s *Selector) holdsTheRest(sender uint32, place int) bool {
 	return sender != 0
 }
 
-func (s *Selector) quietest(now time.Duration) (place, loudness int) {
+// quietest returns the slot that a newcomer of some loudness may contend for. If there is none, its loudness is above any.
+func (s *Selector) quietest(newcomer int, now time.Duration) (place, loudness int) {
 	loudness = silence + 1
 	for i := range s.talkerSlots {
-		if l := s.talkerSlots[i].loudness(now); l < loudness {
+		slot := &s.talkerSlots[i]
+		barred := slot.reserved && now-slot.heard < reserveSpan && newcomer < murmur
+		if l := slot.loudness(now); l < loudness && !barred {
 			place, loudness = i, l
 		}
 	}
@@ -258,10 +265,10 @@ func (s *Selector) Restore(tracks [TalkerSlots]uint32, now time.Duration) {
 	}
 }
 
-// Reserve keeps a free slot for a track that has none, until anybody audible needs it.
+// Reserve keeps a free slot for a track that has none, until a voice needs it. A murmur must wait for reserveSpan.
 func (s *Selector) Reserve(place int, track uint32, now time.Duration) {
 	if selected := s.Selected(); selected[place] == 0 && !slices.Contains(selected[:], track) {
-		s.talkerSlots[place] = talkerSlot{track: track, heard: now}
+		s.talkerSlots[place] = talkerSlot{track: track, heard: now, reserved: true}
 	}
 }
 

@@ -122,6 +122,35 @@ func TestSeatsAreKeptFreedAndRestored(t *testing.T) {
 	check([TalkerSlots]uint32{0, 8, 0})
 }
 
+// After a crash, people reach the new owner in the order of their distance from it.
+func TestAReservedSlotWaitsForItsTalkerUnlessAVoiceNeedsIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		level uint8
+		at    time.Duration
+		taken bool
+	}{
+		"a murmur":            {44, 20 * ms, false},
+		"a murmur much later": {44, time.Second, true},
+		"a voice":             {30, 20 * ms, true},
+	} {
+		var s Selector
+		for place := range TalkerSlots {
+			s.Reserve(place, uint32(place+1), start)
+		}
+		if _, taken := s.hear(9, c.level, start+c.at); taken != c.taken {
+			t.Errorf("%s takes a slot: %v", name, taken)
+		}
+	}
+	var s Selector
+	for place := range TalkerSlots {
+		s.Reserve(place, uint32(place+1), start)
+	}
+	s.hear(2, silence, start)
+	if place, taken := s.hear(9, 44, start+20*ms); place != 1 || !taken {
+		t.Errorf("a murmur does not get the slot of a talker who has come, and is silent: %d, %v", place, taken)
+	}
+}
+
 func TestAHolderThatStopsSendingYieldsItsSeat(t *testing.T) {
 	var s Selector
 	for track := range uint32(TalkerSlots) {
