@@ -270,7 +270,7 @@ func (d decision) reconnect(transport *signalpb.Transport) *signalpb.Error {
 	if transport.GetJob() != d.actor.Credentials.GetTransport().GetJob() {
 		return refuse(signalpb.Error_CODE_INVALID, "only a join can name a job")
 	}
-	if transport.GetGatewayDtls() || transport.GetReceivesFor() != 0 {
+	if held := d.actor.Credentials.GetTransport(); transport.GetGatewayDtls() != held.GetGatewayDtls() || transport.GetReceivesFor() != held.GetReceivesFor() {
 		return refuse(signalpb.Error_CODE_INVALID, "only a gateway's join can set gateway_dtls or receives_for")
 	}
 	if err := checkTransport(transport); err != nil {

@@ -58,7 +58,7 @@ func TestAGatewayThatHasLostACallChangesNothing(t *testing.T) {
 		expect(t, "the feed has come as far", next.position, recalled.Roster.Position)
 
 		next.counter = 1 << 32
-		next.ask(`extend{}`)
+		expect(t, "the successor's fence", next.ask(`extend{}`), 0)
 		first.submit(changeOf(`message{topic:"late"}`))
 		first.submit(changeOf(`leave{}`))
 		expect(t, "the successor's message", next.ask(`message{topic:"b"}`), 0)
