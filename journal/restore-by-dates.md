@@ -26,7 +26,7 @@ A shard that began on empty disks may have a new clock, so whatever a caller has
 | The date of a tombstone | Its expiry. An old one then reads as from the start of its era, which is right for both of its uses | A new field, and a rule for tombstones without it |
 | Which shards remember deletions | Those that a gateway tells to, with each deletion, since only gateways hear every shard | All, always: every cluster would copy a week's deletions forward every two minutes |
 | Too many tombstones | One that stands for all further deletions, after which a restore needs `--missing` and says so | Refusing deletions, which the manual promises to take; or forgetting some in silence |
-| A restore before an upgrade is finished | Refused, as the manual already said. A backup works | A second set of rules for logs without dates |
+| A restore before an upgrade is finished | The same function, with the one date that version 6 has, and that version's fields on the wire | Refusing it, which we did at first ([bug 4347](bugs/4347-no-restore-during-an-upgrade.md)) |
 
 ## The review
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
@@ -182,5 +183,32 @@ func TestBackupsWorkThroughAnUpgradeAndTheLastReleasesAreRestored(t *testing.T) 
 		if output := run(binary, "restore", folder+"/"+file); !strings.Contains(output, "1 saved rooms, and removals in 1 rooms") {
 			t.Errorf("the restore of %q prints %s", file, output)
 		}
+	}
+}
+
+func TestABackupIsRestoredAtEachStepOfAnUpgrade(t *testing.T) {
+	released, this, file := clustertest.Release(t, clustertest.LastRelease), clustertest.OwnBinary(t), t.TempDir()+"/backup"
+	t.Setenv("TEST_SERVER_BINARY", released)
+	d := newDrillWithNodes(t, 1)
+	for _, name := range []string{"idle", "meeting", "changed"} {
+		d.does("POST", "", fmt.Sprintf(`{"name": %q, "policy": {"locked": true}}`, name))
+	}
+	d.does("DELETE", "/idle/participants/eve", "")
+	d.prints("backup " + file)
+	pass := func(room, identity string) string { return d.sign(token.Claims{Room: room, Identity: identity}) }
+	for _, role := range []cluster.Role{cluster.Store, cluster.Gateway, cluster.Worker} {
+		for _, p := range d.cluster.Processes(role) {
+			p.SetBinary(this)
+			d.must(p.Kill())
+			d.restart(p)
+		}
+		d.withFreshFleet()
+		d.wantJoin("the first to come after the loss", pass("meeting", "ada"), 0)
+		d.does("POST", "", `{"name": "changed", "metadata": "since"}`)
+		d.prints("restore "+file, "2 saved rooms, and removals in 1 rooms", `["changed"], which have been changed`)
+		for _, name := range []string{"idle", "meeting"} {
+			d.wantJoin(fmt.Sprint("after the ", role, ", a stranger in ", name), pass(name, "stranger"), forbidden)
+		}
+		d.prints("restore "+file, "0 saved rooms, and removals in 0 rooms")
 	}
 }

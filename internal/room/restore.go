@@ -24,7 +24,7 @@ func (s *State) RemovalsInForce(now time.Duration) (all []*logpb.Removal) {
 	return all
 }
 
-// LogID tells the log from others of its name, for a cluster of version 6 that restores its backup after a rollback.
+// LogID tells the log from others of its name, for a restore in version 6.
 func (s *State) LogID() int64 { return s.history().GetSinceUs() }
 
 // trackDates keeps what a restore compares with its backup. It takes each entry before that has moved the timeline's Configured.
@@ -34,13 +34,8 @@ func (s *State) trackDates(entry *logpb.Entry) {
 	}
 	t := s.timeline
 	switch {
-	case entry.GetOpened() != nil: // Earlier versions have only one date for all of this.
-		if s.saved != nil {
-			t.SavedUs = cmp.Or(t.SavedUs, t.Configured.GetTimeUs())
-		}
-		if !s.Ended() && !proto.Equal(s.Policy(), s.saved.GetPolicy()) {
-			t.PolicyUs = cmp.Or(t.PolicyUs, t.Configured.GetTimeUs())
-		}
+	case entry.GetOpened() != nil:
+		t.SavedUs, t.PolicyUs = s.guessDates()
 	case entry.Saving != nil || entry.ConfirmsSaved:
 		t.SavedUs, t.Restored = cmp.Or(entry.BackupTakenUs, entry.TimeUs), entry.BackupTakenUs != 0
 	}
@@ -52,15 +47,29 @@ func (s *State) trackDates(entry *logpb.Entry) {
 	}
 }
 
+// guessDates returns when the saved settings, and the running meeting's own policy, were last set. Earlier versions have one date for both.
+func (s *State) guessDates() (savedUs, policyUs int64) {
+	t := s.history()
+	savedUs, policyUs = t.SavedUs, t.PolicyUs
+	if s.saved != nil {
+		savedUs = cmp.Or(savedUs, t.Configured.GetTimeUs())
+	}
+	if !s.Ended() && !proto.Equal(s.Policy(), s.saved.GetPolicy()) {
+		policyUs = cmp.Or(policyUs, t.Configured.GetTimeUs())
+	}
+	return savedUs, policyUs
+}
+
 // restore returns the entries that give a log a backup's saved settings or its removals.
 // It refuses with CODE_CONFLICT what the log has something later for, and with CODE_NOT_FOUND a room that is left out.
 func (s *State) restore(command *clusterpb.Command) (entries []*logpb.Entry) {
 	var refusal *signalpb.Error
 	switch m := command.Restore; {
-	case s.Version() < version.RestoreDates:
-		refusal = TooNew("a backup can be restored")
 	case m.Saved != nil:
-		entries, refusal = s.restoreSaved(m.Basis, settingsOnly(m.Saved))
+		// A gateway of version 6 sends no basis, and asks only for rooms that are wanted.
+		entries, refusal = s.restoreSaved(cmp.Or(m.Basis, &clusterpb.RestoreBasis{TakenUs: m.TakenUs, Missing: true}), settingsOnly(m.Saved))
+	case s.Version() < version.RestoreDates && m.LogId == s.LogID(): // It keeps no readmissions, so whatever it lacks may have been lifted.
+		refusal = hasLater()
 	default:
 		entries, refusal = s.restoreRemovals(m.Removals)
 	}
@@ -78,7 +87,11 @@ func hasLater() *signalpb.Error {
 // restoreSaved also reaches a meeting that has begun without the settings, or with older ones.
 func (s *State) restoreSaved(basis *clusterpb.RestoreBasis, saved *logpb.Saved) (entries []*logpb.Entry, refusal *signalpb.Error) {
 	t := s.history()
-	switch restoring.Settings(basis, saved, restoring.Live{Saved: s.saved, DateUs: t.SavedUs, Restored: t.Restored}) {
+	savedUs, policyUs, isDated := t.SavedUs, t.PolicyUs, s.Version() >= version.RestoreDates
+	if !isDated {
+		savedUs, policyUs = s.guessDates()
+	}
+	switch restoring.Settings(basis, saved, restoring.Live{Saved: s.saved, DateUs: savedUs, Restored: t.Restored}) {
 	case restoring.Same: // Another copy of the call has come first.
 		return []*logpb.Entry{{}}, nil
 	case restoring.Keep:
@@ -87,7 +100,7 @@ func (s *State) restoreSaved(basis *clusterpb.RestoreBasis, saved *logpb.Saved) 
 		return nil, refuse(signalpb.Error_CODE_NOT_FOUND, "the room may have been deleted since the backup")
 	case restoring.Take:
 	}
-	policy := changedPolicy(nil, restoring.Policy(basis, saved.Policy, s.Policy(), t.PolicyUs))
+	policy := changedPolicy(nil, restoring.Policy(basis, saved.Policy, s.Policy(), policyUs))
 	if !s.Ended() && !proto.Equal(policy, changedPolicy(nil, s.Policy())) {
 		entries = append(entries, &logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Policy{Policy: policy}}})
 	}
@@ -97,7 +110,9 @@ func (s *State) restoreSaved(basis *clusterpb.RestoreBasis, saved *logpb.Saved) 
 	saving := &logpb.Entry{Saving: &logpb.Saving{Saved: saved}}
 	entries = append(entries, saving)
 	for _, entry := range entries {
-		entry.BackupTakenUs = basis.GetTakenUs()
+		if isDated {
+			entry.BackupTakenUs = basis.GetTakenUs()
+		}
 	}
 	return entries, s.checkSpace(saving)
 }

@@ -26,6 +26,7 @@ func Question(command *clusterpb.Command) *clusterpb.Locate {
 		KeepAnswer: command.Digest != 0 && !namesMeeting(command),
 	}
 	question.Idle = command.Restore != nil
+	question.Create = question.Create || command.Restore.GetTakenUs() != 0 // A store of version 6 makes no idle log.
 	outlastsMeetings := question.Idle || command.Delete || sets(command) || removes(command)
 	question.Wake = !command.Create && !namesMeeting(command) && outlastsMeetings
 	question.WakeKeeps = question.Wake && !command.Delete

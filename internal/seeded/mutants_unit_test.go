@@ -85,7 +85,7 @@ var unitMutants = []struct {
 	{"a restore spares newer settings", "store/lead", "TestAShardThatKeptItsDisksTakesOnlySettingsThatAreNewerThanItsOwn", edits{mutate.False("restore-spares-newer")}},
 	{"a restore spares a room that was deleted after the loss", "../cmd/lantern", "TestRunbookRestoreFromABackup", edits{mutate.False("restore-spares-deleted")}},
 	{"a restore brings back only what was lost", "store/lead", "TestAShardThatKeptItsDisksTakesOnlySettingsThatAreNewerThanItsOwn", edits{mutate.False("restore-needs-loss")}},
-	{"a restore spares a log that has outlived the loss", "../cmd/lantern", "TestRunbookRestoreFromABackup", edits{mutate.False("restore-spares-old-log")}},
+	{"a restore spares a later readmission", "room", "TestTheLaterOfARemovalAndAReadmissionWins", edits{mutate.False("restore-spares-readmitted")}},
 	{"a server tells of an upgrade that it hears of late", "../cmd/lantern", "TestAShardThatIsFoundedAgainAfterAPowerCutTakesAnothersVersion", edits{mutate.Skip("late-upgrading")}},
 
 	// DTLS that ends in a gateway.

@@ -27,7 +27,7 @@ func (s *Set) Restore(ctx context.Context, basis *clusterpb.RestoreBasis, rooms 
 	results := map[string]Restored{}
 	for _, left := range byChain {
 		reply, _, err := shardlist.Search(layout.Chain(left[0].GetRoom()), list.GetVersion(), func(shard int, c *clusterpb.Clearance) (*clusterpb.Reply, error) {
-			offer := &clusterpb.RestoreRooms{Rooms: left, Basis: basis}
+			offer := &clusterpb.RestoreRooms{Rooms: left, Basis: basis, TakenUs: basis.GetTakenUs(), Lost: basis.GetEmptied(), Missing: basis.GetMissing()}
 			reply, err := s.Call(ctx, shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_RestoreRooms{RestoreRooms: offer}, Clearance: c})
 			if len(reply.GetRestored()) == len(left) {
 				left = noteOutcomes(results, left, reply.GetRestored())

@@ -23,7 +23,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// RestoreBasis is what a restore knows besides a room's two records. Times are in microseconds since 1970. From version 7.
+// RestoreBasis is what a restore knows besides a room's two records. Times are in microseconds since 1970.
 type RestoreBasis struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// When the backup was taken, on the clock of the shard that it is of.

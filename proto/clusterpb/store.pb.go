@@ -3953,11 +3953,15 @@ func (x *Inspect) GetOlderRecorder() string {
 	return ""
 }
 
-// RestoreRooms offers some saved rooms of a backup, whose names have one chain of shards. From version 7.
+// RestoreRooms offers some saved rooms of a backup, whose names have one chain of shards.
 type RestoreRooms struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rooms         []*SavedRoom           `protobuf:"bytes,1,rep,name=rooms,proto3" json:"rooms,omitempty"`
-	Basis         *RestoreBasis          `protobuf:"bytes,820,opt,name=basis,proto3" json:"basis,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rooms []*SavedRoom           `protobuf:"bytes,1,rep,name=rooms,proto3" json:"rooms,omitempty"`
+	// A server of version 6 sends and reads these three in place of basis. Lost is its emptied.
+	TakenUs       int64         `protobuf:"varint,2,opt,name=taken_us,json=takenUs,proto3" json:"taken_us,omitempty"`
+	Lost          bool          `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	Missing       bool          `protobuf:"varint,4,opt,name=missing,proto3" json:"missing,omitempty"`
+	Basis         *RestoreBasis `protobuf:"bytes,820,opt,name=basis,proto3" json:"basis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3997,6 +4001,27 @@ func (x *RestoreRooms) GetRooms() []*SavedRoom {
 		return x.Rooms
 	}
 	return nil
+}
+
+func (x *RestoreRooms) GetTakenUs() int64 {
+	if x != nil {
+		return x.TakenUs
+	}
+	return 0
+}
+
+func (x *RestoreRooms) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+func (x *RestoreRooms) GetMissing() bool {
+	if x != nil {
+		return x.Missing
+	}
+	return false
 }
 
 func (x *RestoreRooms) GetBasis() *RestoreBasis {
@@ -5437,9 +5462,12 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
 	"with_ended\x18\xbc\x05 \x01(\bR\twithEnded\x12&\n" +
 	"\x0eolder_recorder\x18\xb4\x06 \x01(\tR\rolderRecorderB\r\n" +
-	"\v_saved_from\"\x9b\x02\n" +
+	"\v_saved_from\"\xde\x02\n" +
 	"\fRestoreRooms\x120\n" +
-	"\x05rooms\x18\x01 \x03(\v2\x1a.lantern.cluster.SavedRoomR\x05rooms\x124\n" +
+	"\x05rooms\x18\x01 \x03(\v2\x1a.lantern.cluster.SavedRoomR\x05rooms\x12\x19\n" +
+	"\btaken_us\x18\x02 \x01(\x03R\atakenUs\x12\x12\n" +
+	"\x04lost\x18\x03 \x01(\bR\x04lost\x12\x18\n" +
+	"\amissing\x18\x04 \x01(\bR\amissing\x124\n" +
 	"\x05basis\x18\xb4\x06 \x01(\v2\x1d.lantern.cluster.RestoreBasisR\x05basis\"\x9c\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x11\n" +
@@ -5448,7 +5476,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x10OUTCOME_LEFT_OUT\x10\x03\x12\x13\n" +
 	"\x0fOUTCOME_HAS_LOG\x10\x04\x12\x16\n" +
 	"\x12OUTCOME_NOT_NEEDED\x10\x05\x12\x10\n" +
-	"\fOUTCOME_FULL\x10\x06J\x04\b\x02\x10\x05\"i\n" +
+	"\fOUTCOME_FULL\x10\x06\"i\n" +
 	"\x05Drain\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x06R\x06worker\x12\x12\n" +
 	"\x04undo\x18\x02 \x01(\bR\x04undo\x12\x16\n" +

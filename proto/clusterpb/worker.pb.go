@@ -2278,9 +2278,12 @@ func (x *Command) GetInvited() *Invited {
 
 // RestoreLog has either a backup's saved settings for a room, or some of its removals.
 type RestoreLog struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Saved    *logpb.Saved           `protobuf:"bytes,2,opt,name=saved,proto3" json:"saved,omitempty"`
-	Removals []*logpb.Removal       `protobuf:"bytes,3,rep,name=removals,proto3" json:"removals,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These two are for version 6. The first is as in admin.BackupRoom. The second is as in basis, and is set only until the upgrade is finished.
+	LogId    int64            `protobuf:"varint,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	TakenUs  int64            `protobuf:"varint,4,opt,name=taken_us,json=takenUs,proto3" json:"taken_us,omitempty"`
+	Saved    *logpb.Saved     `protobuf:"bytes,2,opt,name=saved,proto3" json:"saved,omitempty"`
+	Removals []*logpb.Removal `protobuf:"bytes,3,rep,name=removals,proto3" json:"removals,omitempty"`
 	// With saved.
 	Basis         *RestoreBasis `protobuf:"bytes,820,opt,name=basis,proto3" json:"basis,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2315,6 +2318,20 @@ func (x *RestoreLog) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RestoreLog.ProtoReflect.Descriptor instead.
 func (*RestoreLog) Descriptor() ([]byte, []int) {
 	return file_clusterpb_worker_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RestoreLog) GetLogId() int64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+func (x *RestoreLog) GetTakenUs() int64 {
+	if x != nil {
+		return x.TakenUs
+	}
+	return 0
 }
 
 func (x *RestoreLog) GetSaved() *logpb.Saved {
@@ -2607,12 +2624,14 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x06invite\x18\xbe\x05 \x01(\v2\x17.lantern.cluster.InviteR\x06invite\x123\n" +
 	"\ainvited\x18\xbf\x05 \x01(\v2\x18.lantern.cluster.InvitedR\ainvitedB\v\n" +
 	"\t_metadataB\x10\n" +
-	"\x0e_expected_sizeJ\x06\b\xb4\x01\x10\xb5\x01J\x06\b\xb5\x01\x10\xb6\x01\"\xaa\x01\n" +
+	"\x0e_expected_sizeJ\x06\b\xb4\x01\x10\xb5\x01J\x06\b\xb5\x01\x10\xb6\x01\"\xd0\x01\n" +
 	"\n" +
-	"RestoreLog\x12(\n" +
+	"RestoreLog\x12\x15\n" +
+	"\x06log_id\x18\x01 \x01(\x03R\x05logId\x12\x19\n" +
+	"\btaken_us\x18\x04 \x01(\x03R\atakenUs\x12(\n" +
 	"\x05saved\x18\x02 \x01(\v2\x12.lantern.log.SavedR\x05saved\x120\n" +
 	"\bremovals\x18\x03 \x03(\v2\x14.lantern.log.RemovalR\bremovals\x124\n" +
-	"\x05basis\x18\xb4\x06 \x01(\v2\x1d.lantern.cluster.RestoreBasisR\x05basisJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05B0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
+	"\x05basis\x18\xb4\x06 \x01(\v2\x1d.lantern.cluster.RestoreBasisR\x05basisB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_worker_proto_rawDescOnce sync.Once

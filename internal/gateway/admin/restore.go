@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -56,15 +57,9 @@ func (c *call) restore() (*adminpb.Restored, error) {
 	if m.GetSource().GetTaken() == nil {
 		return nil, refusal(signalpb.Error_CODE_INVALID, "the backup does not say when it was taken")
 	}
-	shards := c.heartbeats()
-	for shard, heard := range shards {
-		if heard != nil && c.Store.Version(shard) < version.RestoreDates {
-			return nil, rejection(room.TooNew("a backup can be restored"))
-		}
-	}
 	ctx, cancel := context.WithTimeout(c.Context(), restoreTime)
 	defer cancel()
-	r := &restoration{call: c, basis: restoring.Basis(m.GetSource(), shards, m.GetMissing()), withRemovals: map[string]bool{}}
+	r := &restoration{call: c, basis: restoring.Basis(m.GetSource(), c.heartbeats(), m.GetMissing()), withRemovals: map[string]bool{}}
 	r.answer = &adminpb.Restored{Lost: r.basis.GetEmptied()}
 	r.owners.SetLimit(ownersAtOnce)
 	r.restoreRooms(ctx, m.GetRooms())
@@ -100,7 +95,7 @@ func (r *restoration) restoreRooms(ctx context.Context, rooms []*adminpb.BackupR
 			if saved != nil {
 				offered = append(offered, r.offerOf(name, saved))
 			}
-			r.restoreRemovals(ctx, name, backup.GetRemovals())
+			r.restoreRemovals(ctx, backup)
 		}
 	}
 	results := r.Store.Restore(ctx, r.basis, offered)
@@ -126,12 +121,12 @@ func (r *restoration) offerOf(name string, saved *adminpb.SavedRoom) *clusterpb.
 }
 
 // restoreRemovals checks no identity, since a removal takes ones that no token may have.
-func (r *restoration) restoreRemovals(ctx context.Context, name string, encoded [][]byte) {
+func (r *restoration) restoreRemovals(ctx context.Context, backup *adminpb.BackupRoom) {
 	if !restoring.WantsRemovals(r.basis) {
 		return
 	}
-	m := new(clusterpb.RestoreLog)
-	for _, each := range encoded {
+	name, m := backup.GetName(), &clusterpb.RestoreLog{LogId: backup.GetLogId()}
+	for _, each := range backup.GetRemovals() {
 		removal := new(logpb.Removal)
 		if err := proto.Unmarshal(each, removal); err != nil || len(removal.GetIdentity()) > room.MaxIdentity {
 			r.failForGood(name, errors.New("it has a removal that no cluster can have stored"))
@@ -146,6 +141,9 @@ func (r *restoration) restoreRemovals(ctx context.Context, name string, encoded 
 
 // askOwner has a room's owner decide, in the background.
 func (r *restoration) askOwner(ctx context.Context, name string, m *clusterpb.RestoreLog, note func(string, clusterpb.RestoreRooms_Outcome)) {
+	if slices.ContainsFunc(r.Store.Chain(name), func(shard int) bool { return r.Store.Version(shard) < version.RestoreDates }) {
+		m.TakenUs = r.basis.GetTakenUs()
+	}
 	r.owners.Go(func() error {
 		reply, err := r.Command(ctx, &clusterpb.Command{Room: name, Id: hash(rand.Text()), Restore: m}, nil)
 		switch refused := reply.GetOutcome().GetRejected(); {

@@ -96,7 +96,7 @@ func WantsRemovals(basis *clusterpb.RestoreBasis) bool {
 
 // TakesRemoval compares a backup's removal with the identity's last removal or readmission, which may be nil.
 func TakesRemoval(backup, live *logpb.Removal) bool {
-	if live != nil && live.GetCutoffUs() >= backup.GetCutoffUs() { //mutant:restore-spares-old-log
+	if live != nil && live.GetCutoffUs() >= backup.GetCutoffUs() { //mutant:restore-spares-readmitted
 		return false
 	}
 	return true

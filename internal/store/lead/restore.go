@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/room/restoring"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/version"
@@ -12,21 +13,19 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-var (
-	errRestoreTooNew  = errors.New("a backup can be restored only after 'lantern upgrade finish'")
-	errRestoreNoSpace = errors.New("the shard is short of space, or its list of shards is being changed")
-)
+var errRestoreNoSpace = errors.New("the shard is short of space, or its list of shards is being changed")
 
 // restore saves those of a backup's rooms that have no log and no later record. It gives the call the
 // failure of any name that this shard does not answer for, so that the gateway asks on for those.
 func (t *Term) restore(c *call, m *clusterpb.RestoreRooms) {
-	switch h := &t.pendingBatch.Header; {
-	case h.Version() < version.RestoreDates:
-		c.obstacle = errRestoreTooNew
-		return
-	case t.space.Refuses || h.Seal != 0:
+	if t.space.Refuses || t.pendingBatch.Header.Seal != 0 {
 		c.obstacle = errRestoreNoSpace
 		return
+	}
+	basis := t.basisOf(m)
+	var dated *logpb.Timeline
+	if t.pendingBatch.Header.Version() >= version.RestoreDates {
+		dated = &logpb.Timeline{SavedUs: basis.GetTakenUs(), Restored: true}
 	}
 	var restored []roomlog.SavedRoom
 	c.outcomes = make([]clusterpb.RestoreRooms_Outcome, len(m.GetRooms()))
@@ -34,7 +33,7 @@ func (t *Term) restore(c *call, m *clusterpb.RestoreRooms) {
 	for i, room := range m.GetRooms() {
 		asked, live := call{request: c.request}, t.liveRecord(room.GetRoom())
 		live.UnnamedUs = unnamedUs
-		switch verdict := restoring.Settings(m.GetBasis(), room.GetSaved(), live); {
+		switch verdict := restoring.Settings(basis, room.GetSaved(), live); {
 		case live.Saved == nil && verdict == restoring.Keep: // It was deleted here, though its name may have passed on since.
 			c.outcomes[i] = clusterpb.RestoreRooms_OUTCOME_KEPT
 		case t.checkName(&asked, room.GetRoom()):
@@ -43,7 +42,7 @@ func (t *Term) restore(c *call, m *clusterpb.RestoreRooms) {
 			c.failure, c.clearance = asked.failure, asked.clearance
 		}
 		if c.outcomes[i] == clusterpb.RestoreRooms_OUTCOME_SAVED {
-			room.Saved.Timeline = &logpb.Timeline{SavedUs: m.GetBasis().GetTakenUs(), Restored: true}
+			room.Saved.Timeline = dated
 			expires := uint64(time.UnixMicro(room.GetExpiresUs()).Unix())
 			restored = append(restored, roomlog.SavedRoom{Name: []byte(room.GetRoom()), Expires: expires, Settings: mustMarshal(room.GetSaved())})
 		}
@@ -52,6 +51,18 @@ func (t *Term) restore(c *call, m *clusterpb.RestoreRooms) {
 		c.clearance.RefusedAgoUs = 0 // It is about one of the names only.
 	}
 	t.pendingBatch.SaveAll(restored)
+}
+
+// basisOf makes up the basis that a gateway of version 6 does not send.
+func (t *Term) basisOf(m *clusterpb.RestoreRooms) *clusterpb.RestoreBasis {
+	if m.GetBasis() != nil {
+		return m.GetBasis()
+	}
+	basis := &clusterpb.RestoreBasis{TakenUs: m.GetTakenUs(), Emptied: m.GetLost(), Missing: m.GetMissing()}
+	if m.GetLost() {
+		basis.LostUs = epochs.StartOfEra(t.pendingBatch.Header.Era).UnixMicro()
+	}
+	return basis
 }
 
 // liveRecord returns what the shard has of a room's settings. If the room has a log, only its owner knows their date.
