@@ -138,7 +138,7 @@ func (f *finisher) ensure(ctx context.Context, name string, create func() error)
 func IsClosed(ctx context.Context, place Place) (bool, error) {
 	// The plan is removed only once the result is there.
 	for _, name := range []string{place.path(partsFolder, planFile), place.path(recording.ResultFile)} {
-		if _, err := place.Size(ctx, name); !errors.Is(err, fs.ErrNotExist) {
+		if _, err := place.Read(ctx, name); !errors.Is(err, fs.ErrNotExist) {
 			return err == nil, err
 		}
 	}

@@ -48,6 +48,28 @@ func TestABucketThatStumblesIsAsGoodAsAny(t *testing.T) {
 	storagetest.Run(t, newFakeS3(t, stumbling()).bucket)
 }
 
+// A proxy that has no route yet answers 404, but not in S3's words.
+func TestAProxysNotFoundIsNoMissingFile(t *testing.T) {
+	t.Parallel()
+	var unrouted atomic.Int64
+	s3 := newFakeS3(t, func(w http.ResponseWriter, r *http.Request, serve http.Handler) {
+		if unrouted.Add(-1) >= 0 {
+			http.NotFound(w, r)
+		} else {
+			serve.ServeHTTP(w, r)
+		}
+	})
+	s3.objects["part"] = []byte("stored")
+	unrouted.Store(1)
+	if got, err := s3.bucket.Read(t.Context(), "part"); string(got) != "stored" {
+		t.Errorf("after one such answer, got %q, %v", got, err)
+	}
+	unrouted.Store(1 << 30)
+	if _, err := s3.bucket.Read(t.Context(), "part"); err == nil || errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("after nothing but such answers, got %v", err)
+	}
+}
+
 func TestALargeFileIsMadeOnceThoughRequestsFail(t *testing.T) {
 	t.Parallel()
 	s3, film := newFakeS3(t, stumbling()), make([]byte, 35<<20)

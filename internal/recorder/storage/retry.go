@@ -20,7 +20,10 @@ const (
 	firstPause, longestPause = 20 * time.Millisecond, 2 * time.Second
 )
 
-var errNoAnswer = errors.New("the bucket did not answer in time")
+var (
+	errNoAnswer = errors.New("the bucket did not answer in time")
+	errNotS3    = errors.New("the answer is a 404 that does not come from S3, as from a proxy that has no route to the bucket")
+)
 
 type insistKey struct{}
 
@@ -87,6 +90,10 @@ func (r retrier) try(request *http.Request, body []byte) (*http.Response, error)
 		return nil, err
 	}
 	answer.Body = io.NopCloser(&content)
+	// The library would take it for a missing object. An answer to HEAD has no body to tell by.
+	if answer.StatusCode == http.StatusNotFound && request.Method != http.MethodHead && !bytes.Contains(content.Bytes(), []byte("<Code>")) {
+		return nil, errNotS3
+	}
 	if isPassing(request.Method, answer.StatusCode, content.Bytes()) {
 		return answer, fmt.Errorf("the bucket answers %s", answer.Status)
 	}

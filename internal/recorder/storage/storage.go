@@ -20,7 +20,7 @@ type Storage interface {
 	// Update is Replace for a file that has several. It fails if another changes the file after edit
 	// was shown it, however long the caller stands still. Edit gets nil for no file, and returns nil to change nothing.
 	Update(ctx context.Context, name string, edit func(old []byte) []byte) error
-	// Read and Size are for what one of those three wrote.
+	// Read and Size are for what one of those three wrote. Only Read is sure that a file is missing, since a proxy may answer for a bucket.
 	Read(ctx context.Context, name string) ([]byte, error)
 	Size(ctx context.Context, name string) (int64, error)
 
