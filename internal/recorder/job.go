@@ -49,6 +49,9 @@ func (r *recorder) take(running, wanted context.Context, room string) {
 	if j.assigned.GetPart() == 0 {
 		return
 	}
+	if wanted.Err() == nil {
+		r.tryRoom(running, wanted, room) // A vacancy names a room once, however many of its recordings wait.
+	}
 	id := j.assigned.Recording.Id
 	j.place, j.log = parts.PlaceOf(r.Storage, room, id), j.log.With("recording", id, "part", j.assigned.Part)
 	j.place.Spool = r.spool

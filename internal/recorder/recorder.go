@@ -121,15 +121,20 @@ func (r *recorder) poll(running, wanted context.Context) {
 			return
 		}
 		for _, room := range rooms {
-			select {
-			case r.taken <- struct{}{}:
-				r.jobs.Go(func() {
-					defer func() { <-r.taken }()
-					r.take(running, wanted, room)
-				})
-			default:
-			}
+			r.tryRoom(running, wanted, room)
 		}
+	}
+}
+
+// tryRoom asks a room for one of its recordings, if the recorder has the capacity.
+func (r *recorder) tryRoom(running, wanted context.Context, room string) {
+	select {
+	case r.taken <- struct{}{}:
+		r.jobs.Go(func() {
+			defer func() { <-r.taken }()
+			r.take(running, wanted, room)
+		})
+	default:
 	}
 }
 
