@@ -10,6 +10,9 @@
 
 It stays open to a voice. The log does not say whether a slot's last talker was still speaking, so the three reserved may all have been silent for minutes. Somebody who began just before the crash would then lose her first word, which is [bug 4091](4091-sound-at-a-crash.md) again.
 
-**Test.** `speaker.TestAReservedSlotWaitsForItsTalkerUnlessAVoiceNeedsIt` failed before. The finder's six crashes now lose nothing.
+That was not enough where five people talk at once. Whoever came back first was heard from then on, which the scenario of bug 4093 counted as a gap in one run of two.
+So a logged talker's first packet now takes her slot back, with no contest, unless its holder is 6 dB louder. Slots are also reserved if the time of the crash is not known.
 
-**Left.** When more than three people speak above -40 dBov at once, a crash can still change which three are heard, and the loudest may need 200 ms to get back. To mend that, the log would have to hold who is speaking, and how loudly.
+**Tests.** `speaker.TestAReservedSlotWaitsForItsTalkerUnlessAVoiceNeedsIt` and `TestTheSameThreeOfFiveTalkersAreHeardInWhateverOrderTheyComeBack` each failed before its fix. The finder's six crashes now lose nothing.
+
+**Left.** If a voice has used her slot meanwhile, the sound that she sent to the failed worker is not played. That takes four people who speak at once.

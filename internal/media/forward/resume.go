@@ -144,7 +144,10 @@ func (m *Member) expectResume(logged []*logpb.Slot, now time.Duration) {
 		sameTrack := s.track != nil && s.track.info.Id == s.mapping.track
 		s.pending = s.indexes.SSRC() == from.Ssrc && (s.rate == audioRate || first && sameTrack)
 	}
-	// A talker who stays in her slot stays in its jitter buffer.
+}
+
+// reserveTalkers follows a crash. So the same people are heard, and a talker who stays in her slot stays in its jitter buffer.
+func (m *Member) reserveTalkers(now time.Duration) {
 	for place := range speaker.TalkerSlots {
 		if t := m.room.tracks[m.slots.talker(place).mapping.track]; t != nil && !t.muted {
 			m.room.speakers.Reserve(place, t.info.Id, now)

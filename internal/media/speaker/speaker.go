@@ -37,8 +37,9 @@ const (
 	stopped = 100 * time.Millisecond
 	// A track that comes in bursts is waited for longer, if they are at most this far apart.
 	longestWait = time.Second
-	// reserveSpan is how long a reserved slot waits for its talker, who may be further away than the others.
-	reserveSpan = 500 * time.Millisecond
+	// A reserved slot is closed to murmurs for reserveSpan, since its talker may be further away than they are.
+	// She can take it back from a voice for reclaimSpan.
+	reserveSpan, reclaimSpan = 500 * time.Millisecond, 3 * time.Second
 	// vacateAfter is how long an inaudible holder is still forwarded.
 	vacateAfter = 2 * time.Second
 )
@@ -47,6 +48,9 @@ const (
 type Selector struct {
 	talkerSlots [TalkerSlots]talkerSlot
 	contenders  [16]contender
+	// reserved has the tracks that are yet to come back to their slots, which were reserved at reservedAt.
+	reserved   [TalkerSlots]uint32
+	reservedAt time.Duration
 }
 
 type talkerSlot struct {
@@ -55,7 +59,6 @@ type talkerSlot struct {
 	peak     int           // in the window that holds heard
 	lastPeak int           // in the window before it
 	heard    time.Duration // its last audible packet
-	reserved bool          // its track has yet to send a packet
 	pausing  bool          // its last packet was well below its peaks
 	disputed bool          // the last call of Follow lacked it
 	activity activity
@@ -130,6 +133,7 @@ func (s *talkerSlot) loudness(now time.Duration) int {
 // same slot for as long as it is selected.
 func (s *Selector) Observe(track uint32, sound Sound, now time.Duration) (int, bool) {
 	loudness := silence - int(sound.Level&0x7f)
+	s.reclaim(track, loudness, now)
 	for i := range s.talkerSlots {
 		if own := &s.talkerSlots[i]; own.track == track {
 			if loudness >= audible {
@@ -137,7 +141,6 @@ func (s *Selector) Observe(track uint32, sound Sound, now time.Duration) (int, b
 				own.peak, own.heard = max(own.peak, loudness), now
 			}
 			own.sender, own.pausing = sound.Sender, loudness+clearMargin <= max(own.peak, own.lastPeak)
-			own.reserved = false
 			own.activity.hear(loudness, sound.Duration, now)
 			own.observe(sound, now)
 			return i, true
@@ -189,7 +192,7 @@ func (s *Selector) quietest(newcomer int, now time.Duration) (place, loudness in
 	loudness = silence + 1
 	for i := range s.talkerSlots {
 		slot := &s.talkerSlots[i]
-		barred := slot.reserved && now-slot.heard < reserveSpan && newcomer < murmur
+		barred := slot.track != 0 && slot.track == s.reserved[i] && now-s.reservedAt < reserveSpan && newcomer < murmur
 		if l := slot.loudness(now); l < loudness && !barred {
 			place, loudness = i, l
 		}
@@ -265,10 +268,25 @@ func (s *Selector) Restore(tracks [TalkerSlots]uint32, now time.Duration) {
 	}
 }
 
-// Reserve keeps a free slot for a track that has none, until a voice needs it. A murmur must wait for reserveSpan.
+// Reserve keeps a free slot for a track that had it under a crashed owner, and has none. A voice may use it meanwhile.
 func (s *Selector) Reserve(place int, track uint32, now time.Duration) {
 	if selected := s.Selected(); selected[place] == 0 && !slices.Contains(selected[:], track) {
-		s.talkerSlots[place] = talkerSlot{track: track, heard: now, reserved: true}
+		s.talkerSlots[place] = talkerSlot{track: track, heard: now}
+		s.reserved[place], s.reservedAt = track, now
+	}
+}
+
+// reclaim ends a track's reservation at its first packet. If it is speaking, it gets its slot back from anybody who could not have replaced it.
+func (s *Selector) reclaim(track uint32, loudness int, now time.Duration) {
+	place := slices.Index(s.reserved[:], track)
+	if place < 0 {
+		return
+	}
+	s.reserved[place] = 0
+	slot := &s.talkerSlots[place]
+	entitled := loudness >= speech && slot.loudness(now) < loudness+margin && now-s.reservedAt < reclaimSpan
+	if selected := s.Selected(); entitled && !slices.Contains(selected[:], track) {
+		*slot = talkerSlot{track: track, heard: now}
 	}
 }
 

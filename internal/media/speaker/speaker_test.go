@@ -151,6 +151,23 @@ func TestAReservedSlotWaitsForItsTalkerUnlessAVoiceNeedsIt(t *testing.T) {
 	}
 }
 
+func TestTheSameThreeOfFiveTalkersAreHeardInWhateverOrderTheyComeBack(t *testing.T) {
+	for _, order := range [][]uint32{{4, 5, 1, 2, 3}, {5, 3, 4, 2, 1}, {1, 4, 2, 5, 3}} {
+		var s Selector
+		for place := range TalkerSlots {
+			s.Reserve(place, uint32(place+1), start)
+		}
+		for round := range 3 {
+			for _, track := range order {
+				s.hear(track, uint8(20+2*track), start+600*ms+time.Duration(round)*20*ms)
+			}
+		}
+		if got := s.Selected(); got != [TalkerSlots]uint32{1, 2, 3} {
+			t.Errorf("after the order %v, the slots hold %v", order, got)
+		}
+	}
+}
+
 func TestAHolderThatStopsSendingYieldsItsSeat(t *testing.T) {
 	var s Selector
 	for track := range uint32(TalkerSlots) {
