@@ -17,7 +17,8 @@ dcSCTP drops what a skip passes, so Chromium and the native SDKs are safe. usrsc
 | Send the lost one with no number | It would come out of order, and nothing says which ones she has had |
 | Have her join again if her first SACK has gaps | That loses more |
 
-None was built. The marked test is `TestACrashDuringARetransmissionCostsUsrsctpNoPacket`.
+None was built. The owner now [sends her last datagrams once more](1160-a-stopping-gateway-lost-packets.md) before the skip, so it takes a second loss. Firefox 140 missed nothing in 6 crashes behind 30% loss, with that or without.
+The marked test is `TestACrashDuringARetransmissionCostsUsrsctpNoPacket`.
 
 ## 2661: a planned stop made a joiner join again
 

@@ -14,4 +14,4 @@ A handover still repeats the updates in the field where the last release reads t
 
 **Tests.** `changes_test.go`.
 
-**Cost.** A second token for each update. A token holds 2 KiB of updates, since proxies limit a request's size, so a crash loses those that waited beyond that.
+**Cost.** A second token for each update. A token holds 2 KiB of updates, since proxies limit a request's size, so a crash loses those that waited beyond that. The marked test is `TestACrashLosesNoUpdateThatIsTooLargeForAToken`.

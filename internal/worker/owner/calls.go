@@ -2,7 +2,6 @@ package owner
 
 import (
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,21 +18,6 @@ type calls struct {
 	audience *audience
 }
 
-// progress is how far a client's messages have come. Every datagram for her says so, and passes through the owner, so it outlasts her gateway.
-type progress struct {
-	acknowledged, sent uint64
-	// sentAt is on the room's clock.
-	sentAt time.Duration
-}
-
-// note forgets all at a datagram that says nothing, since a gateway of the last release then has her call.
-func (d *progress) note(m *clusterpb.Dtls, now time.Duration) {
-	if m.SentThrough != d.sent {
-		d.sentAt = now
-	}
-	d.acknowledged, d.sent = m.AcknowledgedThrough, m.SentThrough
-}
-
 // hear reports whether a gateway's message was for this part.
 func (c *calls) hear(s *Session, m *clusterpb.ToWorker) bool {
 	member, request := c.state.Member(s.person.id), m.GetRequest()
@@ -46,6 +30,7 @@ func (c *calls) hear(s *Session, m *clusterpb.ToWorker) bool {
 	case m.GetDtls().GetHandover() != nil:
 		c.relay(s, m.GetDtls().GetHandover())
 	case m.GetDtls().GetRecall():
+		s.person.progress.repeat(s.person.peer.SendDTLS)
 		c.recall(s)
 	// An earlier gateway would ask for her leave for ever, and its session would keep her in the room.
 	case request.GetChange().GetLeave() != nil && request.Counter>>32 < member.Counter>>32: //mutant:outranked-leave

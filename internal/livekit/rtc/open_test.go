@@ -1,0 +1,53 @@
+package rtc
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/knownbug"
+)
+
+// The owner sends the datagram once more, which the bench leaves out: here the network loses that copy too.
+func TestTheGoSDKGetsAPacketThatTheNetworkLostBeforeACrash(t *testing.T) {
+	knownbug.Expect(t, `the client has "x"`)
+	b := benchOf(t, "go")
+	b.save()
+	claims := b.lastToken()
+	b.getsFromBob("x")
+	b.client.deaf = true
+	b.getsFromBob("y")
+	b.client.deaf = false
+	b.crashesAfter(claims, []string{"x", "y"}, 0).pass(2 * time.Second)
+	if got := b.client.payloads(); got != "xy" {
+		t.Errorf("the client has %q", got)
+	}
+}
+
+func TestACrashLosesNoUpdateThatIsTooLargeForAToken(t *testing.T) {
+	knownbug.Expect(t, "the room takes 0 bytes")
+	withUpdates(t, func(b *bench) {
+		large := strings.Repeat("x", maxTokenUpdates)
+		b.setsHand(large)
+		if got := b.rebuilds(b.lastToken(), "", "").hands(); got != large {
+			t.Errorf("the room takes %d bytes", len(got))
+		}
+	})
+}
+
+func TestAPacketThatItsSDKRepeatsLateIsNotLost(t *testing.T) {
+	knownbug.Expect(t, `the room takes "ac"`)
+	onBench(t, func(b *bench) {
+		b.keepTicking()
+		b.sends("a")
+		b.client.sequence++
+		b.sends("c")
+		got := b.keepsCommitting(11 * time.Second)
+		b.client.sequence = 1
+		b.sends("b")
+		got += b.keepsCommitting(time.Second)
+		if got != "abc" {
+			t.Errorf("the room takes %q", got)
+		}
+	})
+}
