@@ -65,7 +65,8 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 	if refusal != nil {
 		return nil, refusal
 	}
-	if wait, refusal := s.Screen(secret, admission, grants, s.OpensDoor(admission.TransferToken) && !e.record.Removed); refusal != nil {
+	isAgent := s.joinsAsAgent(admission.Transport)
+	if wait, refusal := s.Screen(secret, admission, grants, s.OpensDoor(admission.TransferToken) && !e.record.Removed, isAgent); refusal != nil {
 		return nil, refusal
 	} else if wait {
 		return s.EnterWaitingRoom(secret, admission, grants)
@@ -80,7 +81,7 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 		SecretHash: joining.HashSecret(secret), Grants: grants, Override: e.override, Transport: admission.Transport,
 		IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, AskedUs: admission.AskedUs, //mutant:join-time
 		Continues: joining.Continued(admission.Previous), ContinuesMeetingId: admission.Previous.GetLife(), DatesJoins: admission.TakesMissed,
-		Admitted:   grants.GetHidden() && s.Admitted(identity),
+		Admitted: grants.GetHidden() && s.Admitted(identity), Agent: isAgent,
 		SignedKeys: e.signedKeys, EditableAttributes: admission.EditableAttributes, DelayUs: admission.DelayUs, TransferToken: e.transferToken,
 	}
 	who.Id, who.Grants = s.lastID+1, cmp.Or(grants, &signalpb.Grants{})

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternwork/lantern/internal/room/agents"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -24,25 +25,27 @@ func (s *State) TracksOf(participant uint32) (tracks []*signalpb.Track) {
 	return tracks
 }
 
-// People is the number of participants who are neither hidden nor bots.
-func (s *State) People() int {
-	people := s.Visible()
-	for _, job := range s.agents.Jobs() {
-		if bot := s.agents.Bot(job); bot != nil && !Hidden(bot.Participant) { //mutant:bots-are-no-people
-			people--
-		}
-	}
-	return people
+// People is the number of participants who are neither hidden nor programs.
+func (s *State) People() int { return s.people }
+
+func isPerson(who *signalpb.Participant, credentials *logpb.Credentials) bool {
+	return !Hidden(who) &&
+		!agents.IsProgram(credentials) //mutant:bots-are-no-people
 }
 
-// servesJob reports whether a session is a bot's, or its second connection.
-func (s *State) servesJob(m *logpb.Member) bool {
-	return agents.IsBot(m) || agents.IsBot(s.members[m.Credentials.GetTransport().GetReceivesFor()])
+// joinsAsAgent reports whether a join is that of a program with no job.
+func (s *State) joinsAsAgent(t *signalpb.Transport) bool {
+	return t.GetAgent() && t.GetGatewayDtls() && s.Version() >= version.Avatars
 }
 
-// aboutBot reports whether an entry that is yet to be applied is a bot's join or departure.
-func (s *State) aboutBot(entry *logpb.Entry) bool {
-	return entry.GetCredentials().GetTransport().GetJob() != 0 || agents.IsBot(s.members[entry.Event.GetLeft().GetParticipant()])
+// servesProgram reports whether a session is a program's, or its second connection.
+func (s *State) servesProgram(m *logpb.Member) bool {
+	return agents.IsProgram(m.Credentials) || agents.IsProgram(s.members[m.Credentials.GetTransport().GetReceivesFor()].GetCredentials())
+}
+
+// aboutProgram reports whether an entry that is yet to be applied is a program's join or departure.
+func (s *State) aboutProgram(entry *logpb.Entry) bool {
+	return agents.IsProgram(entry.GetCredentials()) || agents.IsProgram(s.members[entry.Event.GetLeft().GetParticipant()].GetCredentials())
 }
 
 // entriesOfDispatching is entriesOfCommand for one that adds or deletes dispatches.

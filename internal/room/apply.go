@@ -297,6 +297,9 @@ func (s *State) remove(m *logpb.Member) {
 	if Hidden(m.Participant) {
 		s.hidden--
 	}
+	if isPerson(m.Participant, m.Credentials) {
+		s.people--
+	}
 	delete(s.byIdentity, m.Participant.GetIdentity())
 	delete(s.bySecret, string(m.Credentials.GetSecretHash()))
 	s.ApplySpent(m.Credentials.GetSecretHash())

@@ -18,20 +18,20 @@ const (
 	shutTimeout = time.Hour
 )
 
-// Occupied reports whether anybody who is neither hidden nor a bot is in the meeting or waits for it.
+// Occupied reports whether anybody who is neither hidden nor a program is in the meeting or waits for it.
 func (s *State) Occupied() bool { return s.People() > 0 || s.HasVisibleGuests() }
 
 // visited reports whether anybody who is not hidden has come to the meeting.
 func (s *State) visited() bool { return s.visitedUs != 0 || s.Occupied() }
 
 // HeldOpen reports whether somebody keeps the meeting going. A hidden viewer may wait for one that nobody has
-// come to, but never prolongs one that people have left. A recorder does neither, nor does a bot.
+// come to, but never prolongs one that people have left. A recorder does neither, nor does a bot or another program.
 func (s *State) HeldOpen() bool {
 	if s.visited() {
 		return s.Occupied()
 	}
 	for _, m := range s.members {
-		if !recording.IsRecorder(m.Participant.Identity) && !s.servesJob(m) {
+		if !recording.IsRecorder(m.Participant.Identity) && !s.servesProgram(m) {
 			return true
 		}
 	}
@@ -57,7 +57,7 @@ func (s *State) isVisit(event *signalpb.Event) bool {
 // trackVisits takes each entry before it is applied.
 func (s *State) trackVisits(entry *logpb.Entry) {
 	knocks := beginsWait(entry.Event) && !entry.GetGuest().GetGrants().GetHidden()
-	visits := s.isVisit(entry.Event) && !s.aboutBot(entry)
+	visits := s.isVisit(entry.Event) && !s.aboutProgram(entry)
 	if s.Version() >= version.SavedRooms && (knocks || visits) {
 		s.visitedUs = entry.TimeUs
 	}

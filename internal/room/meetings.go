@@ -97,7 +97,7 @@ func (s *State) startMeeting(nowUs int64) {
 }
 
 func (s *State) dropEverybody() {
-	s.roster.current, s.hidden, s.decidedSize = false, 0, 0
+	s.roster.current, s.hidden, s.people, s.decidedSize = false, 0, 0, 0
 	s.ApplyEmptyWaitingRoom()
 	clear(s.members)
 	clear(s.tracks)

@@ -19,17 +19,19 @@ const (
 // Started returns when the present meeting began, on the room's clock, or 0 if that is not known.
 func (s *State) Started() time.Duration { return time.Duration(s.boundary.timeUs) * time.Microsecond }
 
-// SceneOf returns that of an event which is yet to be added, or nil if it begins or ends no meeting, session or track.
-func (s *State) SceneOf(event *signalpb.Event, now time.Duration) *logpb.Scene {
+// SceneOf returns that of an entry which is yet to be added, or nil if it begins or ends no meeting, session or track.
+func (s *State) SceneOf(entry *logpb.Entry, now time.Duration) *logpb.Scene {
 	var people []*signalpb.Participant
 	var tracks []*signalpb.Track
+	event, credentials := entry.Event, entry.GetCredentials()
 	switch kind := event.GetKind().(type) {
 	case *signalpb.Event_Moved:
 		return &logpb.Scene{Roster: &signalpb.Roster{Life: uint64(s.Epoch())}, StartedUs: now.Microseconds()}
 	case *signalpb.Event_Joined:
 		people = append(people, kind.Joined)
 	case *signalpb.Event_Left:
-		people = append(people, s.members[kind.Left.Participant].GetParticipant())
+		left := s.members[kind.Left.Participant]
+		people, credentials = append(people, left.GetParticipant()), left.GetCredentials()
 		for _, id := range s.tracksOf[kind.Left.Participant] {
 			tracks = append(tracks, s.tracks[id])
 		}
@@ -47,13 +49,12 @@ func (s *State) SceneOf(event *signalpb.Event, now time.Duration) *logpb.Scene {
 	if len(s.metadata) > sceneMetadata {
 		scene.Roster.Metadata = ""
 	}
-	if s.Publishes(people[0].GetId()) {
-		scene.Publishers--
-	}
 	switch {
-	case Hidden(people[0]):
+	case !isPerson(people[0], credentials):
 	case event.GetJoined() != nil:
 		scene.Participants++
+	case s.Publishes(people[0].GetId()):
+		scene.Participants, scene.Publishers = scene.Participants-1, scene.Publishers-1
 	default:
 		scene.Participants--
 	}
@@ -62,9 +63,9 @@ func (s *State) SceneOf(event *signalpb.Event, now time.Duration) *logpb.Scene {
 
 // Scene returns the meeting as it is, with none of its participants and tracks.
 func (s *State) Scene() *logpb.Scene {
-	scene := &logpb.Scene{Roster: s.RosterHead(), StartedUs: s.boundary.timeUs, Participants: uint32(s.Visible())}
+	scene := &logpb.Scene{Roster: s.RosterHead(), StartedUs: s.boundary.timeUs, Participants: uint32(s.People())}
 	for id := range s.tracksOf {
-		if s.Publishes(id) {
+		if m := s.members[id]; s.Publishes(id) && isPerson(m.GetParticipant(), m.GetCredentials()) {
 			scene.Publishers++
 		}
 	}

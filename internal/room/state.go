@@ -69,10 +69,10 @@ type State struct {
 	members map[uint32]*logpb.Member
 	tracks  map[uint32]*signalpb.Track
 
-	// hidden counts the hidden participants.
-	hidden     int
-	byIdentity map[string]uint32
-	bySecret   map[string]uint32
+	// hidden counts the hidden participants, and people those who are neither hidden nor programs.
+	hidden, people int
+	byIdentity     map[string]uint32
+	bySecret       map[string]uint32
 	// tracksOf is by publisher. viewers has, for each track, at least those who subscribe to it.
 	tracksOf map[uint32][]uint32
 	viewers  map[uint32]map[uint32]struct{}
@@ -203,6 +203,9 @@ func (s *State) add(m *logpb.Member) {
 	if Hidden(m.Participant) {
 		s.hidden++
 	}
+	if isPerson(m.Participant, m.Credentials) {
+		s.people++
+	}
 	s.byIdentity[m.GetParticipant().GetIdentity()] = id
 	s.bySecret[string(m.GetCredentials().GetSecretHash())] = id
 	for _, sub := range m.Subscriptions {
@@ -221,6 +224,3 @@ func (s *State) addViewer(track, id uint32) {
 	}
 	s.viewers[track][id] = struct{}{}
 }
-
-// Visible is the number of participants who are not hidden.
-func (s *State) Visible() int { return len(s.members) - s.hidden }

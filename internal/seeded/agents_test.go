@@ -222,6 +222,29 @@ func TestAMeetingTakesItsFirstDispatchesOnce(t *testing.T) {
 	})
 }
 
+func TestAnAvatarIsNoPerson(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		joinAsAvatar := func(identity string) *deskSession {
+			admission := d.admission(identity)
+			admission.Transport.GatewayDtls, admission.Transport.Agent = true, true
+			return d.join(admission)
+		}
+		ada := d.join(d.admission("ada"))
+		d.admin(`policy {max_participants: 1}`)
+		avatar := joinAsAvatar("avatar")
+		expect(t, "it gets into a room that is full", avatar.attached != nil, true)
+		expect(t, "the people that webhooks count", d.state().Scene().Participants, 1)
+		d.dispatch(dispatchOf("notes"))
+		expect(t, "the jobs for each participant", len(d.look("notes", agents.ForParticipant)), 1)
+		d.admin(`policy {locked: true}`)
+		expect(t, "another's join to a locked room", joinAsAvatar("another").closed.GetCode(), forbidden)
+		d.admin(`policy {locked: false}`)
+		ada.submit(changeOf(`leave {}`))
+		avatar.live(owner.ResumeWindow + 10*time.Second)
+		expect(t, "the meeting runs", d.meetingRuns(), false)
+	})
+}
+
 func TestEachPublisherGetsABot(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		speak := func(identity string) *deskSession {

@@ -99,7 +99,7 @@ func TestARecorderIsInTheRoomOnlyWhileEverybodyIsTold(t *testing.T) {
 		expect(t, "the replaced one gets in", d.joinAsRecorder(id, 1).attached != nil, false)
 		expect(t, "its successor gets in", d.joinAsRecorder(id, 2).attached != nil, true)
 		d.admin(`stop_recording {id: "` + id + `"}`)
-		expect(t, "the recorders after the stop", d.state().Size()-d.state().Visible(), 0)
+		expect(t, "the recorders after the stop", d.state().Size()-d.state().People(), 0)
 		d.admin(`end {}`)
 		d.joinAsRecorder(id, 2)
 		expect(t, "a late recorder starts a meeting", d.meetingRuns(), false)

@@ -72,4 +72,6 @@ const (
 	RunningTotals = 7
 	// ReservedBytes has an invitation hold space in the room's state.
 	ReservedBytes = 7
+	// Avatars has a room know programs that have no job.
+	Avatars = 7
 )

@@ -2629,6 +2629,8 @@ type Credentials struct {
 	WantedUs int64 `protobuf:"varint,236,opt,name=wanted_us,json=wantedUs,proto3" json:"wanted_us,omitempty"`
 	// The id of the transfer token that began this session, or the first of the sessions that it continues, or 0.
 	TransferToken uint64 `protobuf:"fixed64,700,opt,name=transfer_token,json=pass,proto3" json:"transfer_token,omitempty"`
+	// As in the transport that it joined with. From version 7.
+	Agent         bool `protobuf:"varint,860,opt,name=agent,proto3" json:"agent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2773,6 +2775,13 @@ func (x *Credentials) GetTransferToken() uint64 {
 		return x.TransferToken
 	}
 	return 0
+}
+
+func (x *Credentials) GetAgent() bool {
+	if x != nil {
+		return x.Agent
+	}
+	return false
 }
 
 // Override is how a participant's grants have come to differ from those of its token.
@@ -5588,7 +5597,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"rtcp_block\x18\x05 \x01(\rR\trtcpBlock\x12\x14\n" +
 	"\x05guard\x18\x06 \x01(\rR\x05guard\x12\x1f\n" +
 	"\vfirst_index\x18\a \x01(\rR\n" +
-	"firstIndex\"\xd5\x04\n" +
+	"firstIndex\"\xec\x04\n" +
 	"\vCredentials\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12.\n" +
@@ -5609,7 +5618,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x13editable_attributes\x18\xb4\x01 \x01(\bR\x12editableAttributes\x12\x1b\n" +
 	"\badmitted\x18\xe6\x01 \x01(\bR\badmitted\x12\x1c\n" +
 	"\twanted_us\x18\xec\x01 \x01(\x03R\bwantedUs\x12\x1d\n" +
-	"\x0etransfer_token\x18\xbc\x05 \x01(\x06R\x04pass\"\xaa\x03\n" +
+	"\x0etransfer_token\x18\xbc\x05 \x01(\x06R\x04pass\x12\x15\n" +
+	"\x05agent\x18\xdc\x06 \x01(\bR\x05agent\"\xaa\x03\n" +
 	"\bOverride\x12.\n" +
 	"\x06signed\x18\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06signed\x124\n" +
 	"\x06change\x18\x02 \x01(\v2\x1c.lantern.signal.GrantsChangeR\x06change\x12\x17\n" +

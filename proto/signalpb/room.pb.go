@@ -2066,6 +2066,8 @@ type Transport struct {
 	ReceivesFor uint32 `protobuf:"varint,171,opt,name=receives_for,json=receivesFor,proto3" json:"receives_for,omitempty"`
 	// With gateway_dtls: the session is a bot's, and this is the holder of its job. It needs room version 6.
 	Job uint64 `protobuf:"fixed64,172,opt,name=job,proto3" json:"job,omitempty"`
+	// With gateway_dtls: its token says that it is a program, such as a bot's avatar. It counts from room version 7.
+	Agent bool `protobuf:"varint,860,opt,name=agent,proto3" json:"agent,omitempty"`
 	// The client joins with ServerMessage.pass when it is moved. Nobody else is moved.
 	FollowsMoves  bool `protobuf:"varint,180,opt,name=follows_moves,json=followsMoves,proto3" json:"follows_moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2359,6 +2361,13 @@ func (x *Transport) GetJob() uint64 {
 		return x.Job
 	}
 	return 0
+}
+
+func (x *Transport) GetAgent() bool {
+	if x != nil {
+		return x.Agent
+	}
+	return false
 }
 
 func (x *Transport) GetFollowsMoves() bool {
@@ -4460,7 +4469,7 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x06height\x18\x03 \x01(\rR\x06height\x12\x18\n" +
 	"\abitrate\x18\x04 \x01(\rR\abitrate\x12\x12\n" +
 	"\x04ssrc\x18\x05 \x01(\rR\x04ssrc\x12\x19\n" +
-	"\brtx_ssrc\x18\x06 \x01(\rR\artxSsrc\"\xe7\f\n" +
+	"\brtx_ssrc\x18\x06 \x01(\rR\artxSsrc\"\xfe\f\n" +
 	"\tTransport\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x1f\n" +
 	"\vvideo_slots\x18\x02 \x01(\rR\n" +
@@ -4504,7 +4513,8 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\arelayed\x18( \x01(\bR\arelayed\x12\"\n" +
 	"\fgateway_dtls\x18\xaa\x01 \x01(\bR\vgatewayDtls\x12\"\n" +
 	"\freceives_for\x18\xab\x01 \x01(\rR\vreceivesFor\x12\x11\n" +
-	"\x03job\x18\xac\x01 \x01(\x06R\x03job\x12$\n" +
+	"\x03job\x18\xac\x01 \x01(\x06R\x03job\x12\x15\n" +
+	"\x05agent\x18\xdc\x06 \x01(\bR\x05agent\x12$\n" +
 	"\rfollows_moves\x18\xb4\x01 \x01(\bR\ffollowsMovesB\x0f\n" +
 	"\r_talker_slots\"\"\n" +
 	"\x04View\x12\x1a\n" +

@@ -61,15 +61,25 @@ func (m Meeting) TrackSID(t *signalpb.Track) string {
 
 // Room describes the meeting.
 func (m Meeting) Room(roster *signalpb.Roster) *livekitpb.Room {
-	publishers := map[uint32]bool{}
+	publishes := map[uint32]bool{}
 	for _, t := range roster.GetTracks() {
-		publishers[t.GetParticipant()] = true
+		publishes[t.GetParticipant()] = true
+	}
+	var people, publishers uint32
+	for _, p := range roster.GetParticipants() {
+		if !isPerson(p) {
+			continue
+		}
+		people++
+		if publishes[p.GetId()] {
+			publishers++
+		}
 	}
 	policy := roster.GetPolicy()
 	return &livekitpb.Room{
 		Sid: m.SID(), Name: m.Name, Metadata: roster.GetMetadata(), EnabledCodecs: Codecs(),
 		MaxParticipants: policy.GetMaxParticipants(), EmptyTimeout: policy.GetArrivalTimeout(), DepartureTimeout: policy.GetEmptyTimeout(),
-		NumParticipants: uint32(len(roster.GetParticipants())), NumPublishers: uint32(len(publishers)), ActiveRecording: len(roster.GetRecordings()) > 0,
+		NumParticipants: people, NumPublishers: publishers, ActiveRecording: len(roster.GetRecordings()) > 0,
 	}
 }
 

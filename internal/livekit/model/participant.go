@@ -48,6 +48,16 @@ func ClientOf(p *signalpb.Participant) (client Client) {
 	return client
 }
 
+// IsProgram reports whether LiveKit's server leaves a kind of participant out of a room's seats and counts.
+func IsProgram(kind livekitpb.ParticipantInfo_Kind) bool {
+	return kind == livekitpb.ParticipantInfo_AGENT || kind == livekitpb.ParticipantInfo_EGRESS
+}
+
+// isPerson decodes only a client that names a kind, since a large roster is counted at each join.
+func isPerson(p *signalpb.Participant) bool {
+	return !strings.Contains(p.GetAttributes()[ClientKey], `"kind"`) || !IsProgram(ClientOf(p).Kind)
+}
+
 // Attributes returns the change of attributes that sets a name, metadata and an app's own attributes.
 // An empty name or metadata is left as it is.
 func Attributes(name, metadata string, own map[string]string) (map[string]string, error) {

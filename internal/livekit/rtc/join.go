@@ -49,7 +49,7 @@ func (s *Server) join(r *http.Request, h *hello) (*call, error) {
 		return nil, err
 	}
 	join := &signalpb.Join{Transport: newTransport(!h.twoConnections), Pass: h.claims.TransferToken}
-	join.Transport.FollowsMoves, join.Transport.Job = !h.isBot(), h.claims.Job
+	join.Transport.FollowsMoves, join.Transport.Job, join.Transport.Agent = !h.isBot(), h.claims.Job, model.IsProgram(h.kind())
 	if session := h.claims.Session; session.Participant != 0 {
 		join.Previous = &signalpb.PreviousStay{Life: session.MeetingID, Participant: session.Participant}
 	}

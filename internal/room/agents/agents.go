@@ -105,6 +105,9 @@ func (l *List) Stray(t *signalpb.Transport) bool {
 // IsBot reports whether a session is that of a job's bot.
 func IsBot(m *logpb.Member) bool { return m.GetCredentials().GetTransport().GetJob() != 0 }
 
+// IsProgram reports whether a session is a bot's, or that of another program which is there only for people, such as an avatar.
+func IsProgram(c *logpb.Credentials) bool { return c.GetTransport().GetJob() != 0 || c.GetAgent() }
+
 // Bot returns the session of a job's bot, or nil.
 func (l *List) Bot(job *logpb.Job) *logpb.Member {
 	if m := l.room.Identified(job.Shown.Identity); IsBot(m) && m.Credentials.Transport.Job == job.Holder {

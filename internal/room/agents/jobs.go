@@ -78,7 +78,7 @@ func (l *List) Vacancies(automatic bool, silent func(*logpb.Job) bool) (all []Va
 // people returns those for whom there can be a job.
 func (l *List) people() (people []*signalpb.Participant) {
 	for _, m := range l.room.Members() {
-		if !IsBot(m) && !m.Participant.GetGrants().GetHidden() {
+		if !IsProgram(m.Credentials) && !m.Participant.GetGrants().GetHidden() {
 			people = append(people, m.Participant)
 		}
 	}

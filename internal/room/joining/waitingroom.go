@@ -53,7 +53,8 @@ func (e *Entrance) Admitted(identity string) bool {
 }
 
 // Screen applies the policy to a join with some grants, and reports whether it must wait. Somebody who was sent here passes the door.
-func (e *Entrance) Screen(secret []byte, admission *clusterpb.Admission, grants *signalpb.Grants, sentHere bool) (wait bool, refusal *signalpb.Error) {
+// An agent needs no seat.
+func (e *Entrance) Screen(secret []byte, admission *clusterpb.Admission, grants *signalpb.Grants, sentHere, isAgent bool) (wait bool, refusal *signalpb.Error) {
 	identity := admission.Participant.Identity
 	cameBeforeLock := e.Guest(identity) != nil || e.people.of(identity).place != 0
 	lockedOut := e.policy.GetLocked() && !exempt(grants) && !cameBeforeLock
@@ -65,7 +66,7 @@ func (e *Entrance) Screen(secret []byte, admission *clusterpb.Admission, grants 
 		return false, refuse(signalpb.Error_CODE_FORBIDDEN, "the room is locked")
 	case !known && (MakesWait(e.policy, grants) || e.unplaced(secret, admission)):
 		return true, nil
-	case e.hasSeat(identity):
+	case isAgent, e.hasSeat(identity):
 		return false, nil
 	}
 	return false, e.CheckCap(identity, grants)

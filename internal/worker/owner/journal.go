@@ -46,7 +46,7 @@ type waiter struct {
 func (j *journal) propose(entry *logpb.Entry) {
 	now := j.clock()
 	if j.host.Webhooks.NeedsScenes() {
-		entry.Scene = j.state.SceneOf(entry.Event, now)
+		entry.Scene = j.state.SceneOf(entry, now)
 	}
 	entry.Summaries = j.summariesOf(entry.Event)
 	if room.NeedsTime(entry) {
