@@ -99,7 +99,7 @@ var mutants = []mutant{
 	{"a bot outlasts a frozen gateway", TestABotOutlastsAFrozenGatewayButNotItsOwnSilence, "expectation", edits{mutate.False("frozen-gateway")}},
 	{"a bot that timed out has not finished", TestOnlyABotThatWasLostIsReplaced, "expectation", edits{mutate.True("lost-bot-unfinished")}},
 	{"an attempt with no bot is given up", TestAJobWhoseBotsNeverJoinFails, "expectation", edits{mutate.False("silent-bot")}},
-	{"a bot is no person", TestABotTakesNoSeatAndKeepsNoMeetingGoing, "expectation", edits{mutate.False("bots-are-no-people")}},
+	{"a bot is no person", TestABotTakesNoSeatAndKeepsNoMeetingGoing, "expectation", edits{mutate.True("bots-are-no-people")}},
 	{"jobs end with their meeting", TestAMeetingTakesItsFirstDispatchesOnce, "expectation", edits{mutate.Skip("jobs-end")}},
 	{"a meeting takes its first dispatches once", TestAMeetingTakesItsFirstDispatchesOnce, "expectation", edits{mutate.False("first-dispatches-once")}},
 	{"the agent with no name comes only in place of those", TestAMeetingTakesItsFirstDispatchesOnce, "expectation", edits{mutate.False("automatic-once")}},
@@ -177,13 +177,13 @@ var mutants = []mutant{
 
 	// Usage.
 	{"a meter is read as it grows", TestAShortStayIsBilledWithinOnePercentThroughCrashes, "usage", edits{mutate.Statement("read-on-growth", "due := grown && false")}},
-	{"a total replaces what was counted", TestAShortStayIsBilledWithinOnePercentThroughCrashes, "usage", edits{mutate.False("total-replaces")}},
+	{"a total replaces what was counted", TestABillDoesNotDependOnHowItsOwnerEnded, "usage", edits{mutate.False("total-replaces")}},
 	{"every takeover knows when the last owner ran", TestABillDoesNotDependOnHowItsOwnerEnded, "usage", edits{mutate.Statement("last-ran", "return s.crashedUs(claim)")}},
 	{"an invited join is not judged for load", TestLoadIsJudgedAtTheInvitationAndNotAgain, "expectation", edits{mutate.False("invitation-binds")}},
 	{"a join that is given up ends no call", TestAJoinThatIsGivenUpOnceItIsLoggedEndsNoCall, "expectation", edits{mutate.True("given-up-join")}},
 	{"a drain hands totals over", TestADrainThatFencesATallyLosesNothing, "usage", edits{mutate.Skip("hand-totals-over")}},
 	{"a new era recalls the bills", TestANewEraOnAWholeLogEndsTheSessionsWithTheirSummaries, "expectation", edits{mutate.Statement("recall-bills", "interrupted := false")}},
-	{"a stale reading is not used", TestAStaleReadingGivesWayToTheEstimate, "usage", edits{mutate.True("stale-reading")}},
+	{"a stale reading is not used", TestAReadingCountsOnlyUntilTheNextIsOverdue, "usage", edits{mutate.True("stale-reading")}},
 	{"a replaced owner's readings are dropped", TestAReplacedOwnersBytesAreNotBilled, "usage", edits{mutate.False("zombie-reading")}},
 	{"a standby passes its readings on", TestAStandbyThatIsPassedOverPassesItsReadingsOn, "usage|expectation", edits{mutate.Skip("pass-readings-on")}},
 
