@@ -38,10 +38,6 @@ type film struct {
 	URL     string    `json:"url"`
 }
 
-func breakoutsOf(room string) []string {
-	return []string{room + " group 1", room + " group 2", room + " group 3"}
-}
-
 // hostOf returns the main room of a host's token.
 func (p *panel) hostOf(signed string) (string, error) {
 	claims, err := token.Verify(p.cluster.Admin().TokenKeys(), signed, time.Now())

@@ -55,6 +55,7 @@ func (p *panel) handler() http.Handler {
 	mux.HandleFunc("POST /dev/token", call(p.token))
 	mux.HandleFunc("POST /dev/overview", call(p.overview))
 	mux.HandleFunc("POST /dev/recall", call(p.recall))
+	mux.HandleFunc("POST /dev/decision", call(p.carryDecision))
 	mux.HandleFunc("GET /dev/recording", p.serveRecording)
 	mux.HandleFunc("POST /dev/fault", call(p.fault))
 	protection := http.NewCrossOriginProtection()

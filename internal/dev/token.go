@@ -4,8 +4,8 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -37,6 +37,10 @@ func (p *panel) token(r tokenRequest) (any, error) {
 	if err := room.CheckName(r.Room); err != nil {
 		return nil, err
 	}
+	// Whoever is in a breakout is brought past its main room's door.
+	if main, found := mainRoomOf(r.Room); found {
+		return nil, fmt.Errorf("that is a breakout: join %q, whose host can move you there", main)
+	}
 	// A renewal keeps the identity, and the time of issue, since a later one would lift a removal.
 	claims, err := token.Verify([]token.Key{p.cluster.Admin().TokenKeys()[0]}, r.Previous, time.Now())
 	if err != nil || claims.Room != r.Room {
@@ -55,13 +59,12 @@ func (p *panel) token(r tokenRequest) (any, error) {
 		return answer, err
 	}
 	if found, _ := p.readRoom(r.Breakout); found.GetRoster() != nil && !found.GetIdle() {
-		claims.Room = r.Breakout
+		// Somebody who has been moved there passes its door. Any other guest only waits, and is not called back.
+		claims.Room, claims.Grants.Wait = r.Breakout, !claims.Grants.Moderate
 		answer["breakout"], err = p.cluster.Token(claims)
 	}
 	return answer, err
 }
-
-func isBreakout(name, main string) bool { return slices.Contains(breakoutsOf(main), name) }
 
 // openToAll reports whether a room is known to have no policy, and no removal while anybody is in it. A new moderator could get past either.
 func (p *panel) openToAll(name string) bool {

@@ -67,6 +67,11 @@ export class Dev {
     return this.#post("recall", { token });
   }
 
+  /** Has the main room take over what a host has just decided about somebody in a breakout. */
+  carryDecision(breakout: string, identity: string): Promise<unknown> {
+    return this.#post("decision", { breakout, identity });
+  }
+
   /** Resolves with the time of the fault, in Unix milliseconds. Another start than `run` refuses it. */
   async fault(fault: Fault, target: string, forMs = 0, run = ""): Promise<number> {
     return (await this.#post<{ at_ms: number }>("fault", { do: fault, target, for_ms: forMs, run })).at_ms;

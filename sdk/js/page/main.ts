@@ -117,7 +117,7 @@ async function meet(): Promise<void> {
   room.on("state", drawState);
   showTrouble(room);
   showLostRules(room);
-  listPeople(room);
+  listPeople(room, seat);
   keepDoor(room);
   followMoves(room);
   hearViewers(room);

@@ -2,6 +2,7 @@ import type { Grants, Participant, Room } from "../src/index.js";
 import { offerMoves } from "./breakouts.js";
 import { find, instantiate, reconcile, toast } from "./dom.js";
 import { checkMicrophone } from "./miccheck.js";
+import type { Seat } from "./seat.js";
 
 export function nameOf({ name, identity }: Pick<Participant, "name" | "identity">): string {
   return name || identity;
@@ -25,7 +26,12 @@ class Row {
     private readonly room: Room,
     private participant: Participant,
     hearing: Hearing,
+    seat?: Seat,
   ) {
+    const decide = (decision: Promise<unknown>) => {
+      const where = room.name;
+      decision.then(() => seat?.decided(where, participant.identity)).catch(toast);
+    };
     const [volume, pin] = [this.#input("volume"), this.#input("pin")];
     [volume.valueAsNumber, pin.checked] = [hearing.volume, !!hearing.unpin];
     volume.oninput = () => {
@@ -41,10 +47,10 @@ class Row {
       // The box follows the room, which may refuse.
       this.#input(grant).onclick = (event) => {
         event.preventDefault();
-        room.setGrants(this.participant, { [grant]: !this.participant.grants?.[grant] }).catch(toast);
+        decide(room.setGrants(this.participant, { [grant]: !this.participant.grants?.[grant] }));
       };
     }
-    find(".remove", this.element).onclick = () => room.remove(this.participant).catch(toast);
+    find(".remove", this.element).onclick = () => decide(room.remove(this.participant));
   }
 
   draw(participant: Participant, audible: boolean): void {
@@ -88,13 +94,13 @@ class Row {
 }
 
 /** Lists everybody's full name, while the list is open. */
-export function listPeople(room: Room): void {
+export function listPeople(room: Room, seat?: Seat): void {
   const [panel, rows] = [find("#people"), new Map<string, Row>()];
   const hearings = new Map<string, Hearing>();
   const makeRow = (participant: Participant) => {
     const hearing = hearings.get(participant.identity) ?? { volume: 1 };
     hearings.set(participant.identity, hearing);
-    return new Row(room, participant, hearing);
+    return new Row(room, participant, hearing, seat);
   };
   const draw = () => {
     if (panel.hidden) return;

@@ -68,6 +68,11 @@ export class Seat {
     room.on("closed", (reason) => reason && this.forgetBreakout());
   }
 
+  /** Follows a host's decision about somebody, which in a breakout must hold for the main room too. */
+  async decided(where: string | undefined, identity: string): Promise<void> {
+    if (where && where !== this.room) await this.dev.carryDecision(where, identity);
+  }
+
   forgetBreakout(): void {
     sessionStorage.removeItem(this.#breakoutKey);
   }

@@ -7,7 +7,7 @@ import { afterAll, expect, onTestFinished, test } from "vitest";
 import { pressed, texts } from "./pages.js";
 import { Participant } from "./participant.js";
 import { useRig } from "./rig.js";
-import { connected, names, visitors } from "./visitors.js";
+import { connected, names, visitors, waitingText } from "./visitors.js";
 
 interface Notice {
   type: string;
@@ -124,4 +124,42 @@ test("a host sees her breakouts and calls them back, and finds her recording, th
   const film = await fetch((await link?.evaluate(({ href }) => href)) ?? "");
   expect(film.headers.get("content-type")).toBe("video/mp4");
   expect((await film.arrayBuffer()).byteLength).toBeGreaterThan(1000);
+});
+
+test("a breakout leads no stranger past the lock, and what a host decides there holds in the main room", async () => {
+  const ada = await host("seminar");
+  const [bob, cy] = [await enter("room=seminar&invited", "Bob"), await enter("room=seminar&invited", "Cy")];
+  await expect.poll(async () => (await names(ada)).sort()).toEqual(["Ada", "Bob", "Cy"]);
+  await ada.locator('[data-rule="locked"]').click();
+  await ada.select("#move-all", "seminar group 1");
+  for (const page of [ada, bob, cy])
+    await expect.poll(() => texts(page, "#title")).toEqual(["seminar group 1"]);
+  await expect.poll(async () => (await names(ada)).sort()).toEqual(["Ada", "Bob", "Cy"]);
+
+  const stranger = await enter("room=seminar+group+1", "Eve");
+  await expect
+    .poll(() => texts(stranger, "#notice"))
+    .toEqual([expect.stringContaining("that is a breakout")]);
+  await stranger.evaluate(() => sessionStorage.setItem("breakout of seminar", "seminar group 1"));
+  await stranger.goto(`${rig.cluster.origin}/?room=seminar`);
+  await stranger.locator("#enter").click();
+  await expect.poll(() => texts(stranger, "#enter")).toEqual([waitingText]);
+
+  const decide = async (name: string, control: string) => {
+    const carried = ada.waitForResponse((response) => response.url().endsWith("/dev/decision"));
+    await ada.click(`#people li:nth-child(${(await names(ada)).indexOf(name) + 1}) ${control}`);
+    await carried;
+  };
+  await decide("Cy", '[data-control="publish"]');
+  await decide("Bob", ".remove");
+  await expect.poll(() => texts(bob, "#notice")).toEqual([expect.stringContaining("removed")]);
+  await Promise.all([bob.waitForNavigation(), bob.locator("#enter").click()]);
+  await expect.poll(() => texts(bob, "#notice")).toEqual([expect.stringContaining("or not let in")]);
+
+  await Promise.all([cy.waitForNavigation(), cy.click("#leave")]);
+  await cy.locator("#enter").click();
+  await connected(cy);
+  const { participants } = JSON.parse(rig.cluster.rooms("show", "seminar", "--json")).roster;
+  expect(participants).toHaveLength(1);
+  expect(participants[0].grants.publish).toBeFalsy();
 });
