@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -157,4 +158,18 @@ func TestAJoinThatIsGivenUpOnceItIsLoggedEndsNoCall(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A successor cannot tell a join that was given up from one whose client is about to come.
+func TestAJoinThatIsGivenUpEndsNoCallThoughItsOwnerIsLost(t *testing.T) {
+	knownbug.Expect(t, "her laptop is told to join again: got false")
+	atDesk(t, func(d *desk) {
+		laptop, join := d.arrive(d.asking("ada")), d.asking("ada")
+		phone := d.sendCopy(join)
+		d.w.Until(func() bool { return d.state().Holder(join.Secret) != 0 })
+		d.owner().Kill()
+		d.w.Run(2 * time.Second)
+		d.w.Require(phone.attached == nil, "schedule", "the phone has had an answer")
+		expect(t, "her laptop is told to join again", laptop.resume().closed.GetCode() == codeRejoin, true)
+	})
 }

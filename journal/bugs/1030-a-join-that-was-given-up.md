@@ -21,7 +21,7 @@ To end the old session only once the new device has connected would close the wi
 So the owner makes up for it. If no client waits for the join when it commits, the owner ends that session, and tells the laptop to join again in place of its departure. A session that ended unanswered gives way to such a join.
 Her call goes on after a rejoin, with a new participant id and a leave and a join in the webhooks. A phone that was only changing gateways joins anew, and replaces the laptop after all.
 
-**What is left.** The laptop's call still ends if it has no signalling at that commit, if the owner is lost in the same outage, or if it cannot join again by itself, as with WHIP or an expired token.
+**What is left.** The laptop's call still ends if it has no signalling at that commit, if the owner is lost in the same outage, or if it cannot join again by itself, as with WHIP or an expired token. `TestAJoinThatIsGivenUpEndsNoCallThoughItsOwnerIsLost` is marked.
 
 A second model's review added that a guest who is admitted just as she withdraws joins for a moment, and then leaves. That became [1278](1278-a-withdrawal-let-a-guest-in.md).
 

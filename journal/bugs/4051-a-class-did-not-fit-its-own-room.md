@@ -11,6 +11,6 @@ A state that seems full is measured again after each 256 KiB of log, so that tho
 
 Two more second verdicts went the same way: attributes that would pass 4 KiB beside the room's own, and a hidden person's place among the 3,000.
 
-**Tests.** Each failed with its rule taken out: `TestAnInvitationHoldsHerBytes`, `TestSomebodyWhoseJoinFreesMoreThanItTakesReturnsToAFullRoom`, `TestNobodyIsInvitedWhoseAttributesWouldNotFit` and `TestAnInvitationHoldsAPlaceForSomebodyHidden`. `TestAMoveOfMoreThanOneQuestionIsAnsweredWhole` covers the larger questions.
+**Tests.** Each failed with its rule taken out: `TestAnInvitationHoldsHerBytes`, `TestSomebodyWhoseJoinFreesMoreThanItTakesReturnsToAFullRoom`, `TestAStateThatSeemsFullIsMeasuredAgain`, `TestNobodyIsInvitedWhoseAttributesWouldNotFit` and `TestAnInvitationHoldsAPlaceForSomebodyHidden`. `TestAMoveOfMoreThanOneQuestionIsAnsweredWhole` covers the larger questions.
 
 **Cost.** An invitation grows by 4 bytes, and a question by each person's transfer token. Each further MiB of those adds a round trip and a commit to the move.

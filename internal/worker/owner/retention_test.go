@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 func TestMovesDoNotPutSnapshotsOff(t *testing.T) {
@@ -44,5 +46,22 @@ func TestHistoryIsKeptFromTheFirstWebhookOwed(t *testing.T) {
 	h.trim(100, need{since: time.Hour - RetentionWindow, after: 100})
 	if j.First() != 91 {
 		t.Errorf("with nothing owed, history starts at %d", j.First())
+	}
+}
+
+func TestAStateThatSeemsFullIsMeasuredAgain(t *testing.T) {
+	loaded, err := replica.New(&logpb.Log{First: 1, Records: []*logpb.Record{{Claim: &logpb.Claim{Epoch: 1}}}}, nil, replica.InTurn)
+	if err != nil {
+		t.Fatal(err)
+	}
+	j := &journal{Writer: &replica.Writer{Replica: loaded}}
+	shared := &ownership{host: &Host{Now: func() time.Duration { return 0 }}, state: loaded.State()}
+	h := &retention{ownership: shared, journal: j, position: 1, size: room.MaxState - 1}
+	message := &signalpb.AppMessage{Data: make([]byte, worthMeasuring)}
+	if err := j.Propose(&logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Message{Message: message}}}, 0); err != nil {
+		t.Fatal(err)
+	}
+	if size := h.space().Size; size > 1000 {
+		t.Errorf("an empty room is taken to have %d bytes", size)
 	}
 }
