@@ -23,7 +23,7 @@ type class struct {
 }
 
 func newClass(name string, identities ...string) *class {
-	c := &class{crowd: newCrowd(Version), name: name}
+	c := &class{crowd: newCrowd(), name: name}
 	c.MeasureWith(func() Space { return Space{Size: c.size, Refused: func(*signalpb.Error) {}} })
 	for _, identity := range identities {
 		c.arrive(identity, &signalpb.Grants{Publish: true})

@@ -23,10 +23,10 @@ type crowd struct {
 	records []*logpb.Record
 }
 
-func newCrowd(version uint32) *crowd {
+func newCrowd() *crowd {
 	c := &crowd{State: replay(nil), random: rand.New(rand.NewPCG(1, 0)), now: time.Hour}
 	c.claim(&logpb.Claim{Epoch: 1})
-	c.add(Open(version))
+	c.add(Open(Version))
 	return c
 }
 
@@ -99,7 +99,7 @@ func (c *crowd) step() {
 }
 
 func TestASnapshotKeepsEveryPartOfEachIdentitysRecord(t *testing.T) {
-	c, restored := newCrowd(Version), replay(nil)
+	c, restored := newCrowd(), replay(nil)
 	for range 20 {
 		for range 1000 {
 			c.step()
@@ -124,7 +124,7 @@ func TestASnapshotKeepsEveryPartOfEachIdentitysRecord(t *testing.T) {
 }
 
 func TestEvictionIsBoundedAndSparesDecisions(t *testing.T) {
-	c := newCrowd(Version)
+	c := newCrowd()
 	for _, identity := range []string{"muted", "removed", "plain"} {
 		c.arrive(identity, &signalpb.Grants{Publish: true})
 	}
@@ -153,7 +153,7 @@ func TestEvictionIsBoundedAndSparesDecisions(t *testing.T) {
 }
 
 func TestAnIdentityHoldsOneSeatForAsLongAsAnyReasonLasts(t *testing.T) {
-	c := newCrowd(Version)
+	c := newCrowd()
 	c.invite("ada")
 	c.arrive("ada", &signalpb.Grants{Wait: true})
 	c.about("", `admit{identity:"ada"}`)
