@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -113,4 +114,16 @@ func inherit(m *logpb.Member, departed *logpb.DepartedParticipant) {
 	// Somebody who was moved here may have set a key that the admin API had freed.
 	maps.DeleteFunc(imposed, func(key, value string) bool { return value == "" && m.Participant.Attributes[key] != "" })
 	m.AttributeOverrides, m.AdminKeys = attributeOverrides, adminKeys(m, imposed, true)
+}
+
+// GatewayKeyPrefix begins the attributes in which a gateway describes a LiveKit client. They give her name, and say whether she is an agent.
+const GatewayKeyPrefix = "livekit."
+
+func hasGatewaysKey(attributes map[string]string) bool {
+	for key := range attributes {
+		if strings.HasPrefix(key, GatewayKeyPrefix) {
+			return true
+		}
+	}
+	return false
 }

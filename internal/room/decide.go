@@ -295,6 +295,9 @@ func (d decision) attributes(change *signalpb.Attributes) *signalpb.Error {
 			return refuse(signalpb.Error_CODE_LIMIT, "%v", err)
 		}
 	}
+	if d.actor != nil && !HasGatewayDTLS(d.actor) && hasGatewaysKey(change.GetValues()) {
+		return refuse(signalpb.Error_CODE_FORBIDDEN, "attributes whose keys begin with %q are reserved", GatewayKeyPrefix)
+	}
 	if key, found := lockedKey(d.actor, change.GetValues()); found && id == d.self {
 		return lockedAttribute(key)
 	}

@@ -10,6 +10,8 @@
 
 The dispatch of bots keeps its check of the identity, since it gives the job a clear reason at once.
 
+**What failed.** The rule for new transports first refused any that had `gateway_dtls`, on the belief that only a reconnection reaches it. A gateway's extension of its client's transport does too, so every LiveKit call ended at its first offer, until another model ran one. The rule now compares with the transport that is held, and `TestAGatewaysClientExtendsItsTransport` guards it.
+
 **Tests.** `TestOnlyAGatewayJoinsAsASecondConnectionOrABot` and `TestOnlyARecordersOwnTokenJoinsAsOne` in `gateway`, and `TestANewTransportGivesNobodyAGatewaysRole` in `room`, all failed before.
 
 **Cost.** A recorder's join verifies its token twice.
