@@ -13,6 +13,6 @@ A reading was also taken if it was up to 2.25 s old, with nothing estimated, whi
 
 **Tests.** These failed without the fix: `TestABillDoesNotDependOnHowItsOwnerEnded` (12% low with no spare, and 17% for a crash in a drain), `TestAHandBackKeepsWhatWasNotLogged`, and `TestAReadingCountsOnlyUntilTheNextIsOverdue` (4% low).
 
-**What the review found.** The store itself releases a room that it finds on an old disk. To take the time of that release would have billed the disk's age, so such a claim ends at the start of the outage.
+**What the review found.** The store itself releases a room that it finds on an old disk. To take the time of that release would have billed the disk's age, so such a claim ends at the start of the outage. `store/lead/lastran_test.go` has that case, and claims that wait for a worker.
 
 **Cost.** A claim grows by 10 bytes. Rooms of version 6 keep the old rule, since the last release must replay them alike.

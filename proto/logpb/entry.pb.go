@@ -885,9 +885,8 @@ type TransferToken struct {
 	EditableAttributes bool             `protobuf:"varint,6,opt,name=editable_attributes,json=editableAttributes,proto3" json:"editable_attributes,omitempty"`
 	// What has been decided about her since, and her token's times.
 	Decided *DepartedParticipant `protobuf:"bytes,7,opt,name=decided,proto3" json:"decided,omitempty"`
-	// The gateway that seals it sets these. The time, in microseconds since 1970, counts only for a transfer token without until_us.
-	From      string `protobuf:"bytes,8,opt,name=from,proto3" json:"from,omitempty"`
-	ExpiresUs int64  `protobuf:"varint,9,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
+	// The gateway that seals it sets this.
+	From string `protobuf:"bytes,8,opt,name=from,proto3" json:"from,omitempty"`
 	// When she was moved, by wall time. Only version 5 reads it.
 	MovedUs int64 `protobuf:"varint,230,opt,name=moved_us,json=movedUs,proto3" json:"moved_us,omitempty"`
 	// The other room has logged an Invitation, without which it refuses her. From version 6.
@@ -982,13 +981,6 @@ func (x *TransferToken) GetFrom() string {
 		return x.From
 	}
 	return ""
-}
-
-func (x *TransferToken) GetExpiresUs() int64 {
-	if x != nil {
-		return x.ExpiresUs
-	}
-	return 0
 }
 
 func (x *TransferToken) GetMovedUs() int64 {
@@ -5423,7 +5415,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x06Moving\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\"\n" +
 	"\fparticipants\x18\x02 \x03(\rR\fparticipants\x121\n" +
-	"\boverride\x18\x03 \x01(\v2\x15.lantern.log.OverrideR\boverride\"\xc5\x03\n" +
+	"\boverride\x18\x03 \x01(\v2\x15.lantern.log.OverrideR\boverride\"\xac\x03\n" +
 	"\rTransferToken\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12!\n" +
 	"\x0ffrom_meeting_id\x18\x02 \x01(\x04R\bfromLife\x12=\n" +
@@ -5433,12 +5425,11 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"signedKeys\x12/\n" +
 	"\x13editable_attributes\x18\x06 \x01(\bR\x12editableAttributes\x12:\n" +
 	"\adecided\x18\a \x01(\v2 .lantern.log.DepartedParticipantR\adecided\x12\x12\n" +
-	"\x04from\x18\b \x01(\tR\x04from\x12\x1d\n" +
-	"\n" +
-	"expires_us\x18\t \x01(\x03R\texpiresUs\x12\x1a\n" +
+	"\x04from\x18\b \x01(\tR\x04from\x12\x1a\n" +
 	"\bmoved_us\x18\xe6\x01 \x01(\x03R\amovedUs\x12\x19\n" +
 	"\ainvited\x18\xbc\x05 \x01(\bR\ainvited\x12\x1a\n" +
-	"\buntil_us\x18\xbd\x05 \x01(\x03R\auntilUs\"\x8f\x01\n" +
+	"\buntil_us\x18\xbd\x05 \x01(\x03R\auntilUsJ\x04\b\t\x10\n" +
+	"\"\x8f\x01\n" +
 	"\x11KeptTransferToken\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x128\n" +
