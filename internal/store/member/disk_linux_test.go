@@ -220,3 +220,34 @@ func TestABallastThatACrashCutShortIsMadeAgain(t *testing.T) {
 		t.Errorf("it holds %d bytes", info.Size())
 	}
 }
+
+func TestAFullDiskCostsNoMarkWhileANodeIsDown(t *testing.T) {
+	if !disktest.MayMount(t) {
+		return
+	}
+	s, n := startWithASmallDisk(t)
+	kill(s.nodes...)
+	boot(s.nodes...)
+	var waits atomic.Bool
+	n.cfg.OnWaiting = func(error) { waits.Store(true) }
+	start(s.nodes...)
+	s.await(s.nodes...)
+	era, up := s.era(), s.nodes[:2]
+	kill(s.nodes[2])
+
+	t.Log("it crashes on a full disk")
+	kill(n)
+	free := disktest.Fill(t, n.cfg.Data)
+	waits.Store(false)
+	start(n)
+	s.eventually("the node waits", waits.Load)
+	free()
+	s.checkWhole(era, up...)
+
+	t.Log("its disk fills while it runs")
+	free = disktest.Fill(t, n.cfg.Data)
+	waits.Store(false)
+	s.eventually("the node waits", func() bool { s.put(make([]byte, 64<<10), 0); return waits.Load() })
+	free()
+	s.checkWhole(era, up...)
+}

@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
@@ -22,6 +24,7 @@ import (
 // forgotten nothing, and its node runs under the old ID again. No restore of a disk takes the mark back, and a reboot erases it.
 //
 // A node erases its mark before it lets others count on its run being over: before it waits, and before it leaves a receipt.
+// A full disk ends a run as a crash does, and so leaves the mark.
 // testdata/rejoin.pml has these rules.
 
 // markSize is reserved when the file is made, so that no later write needs space.
@@ -138,6 +141,24 @@ func (m *Member) openMark(diskID uint64) {
 	if m.mark, err = openMarkFile(m.cfg.RunDir, diskID); err != nil {
 		m.log.Warn("cannot use --run-dir, so after a crash this node will need a quorum of the others, or all of them", "cause", err)
 	}
+}
+
+// awaitSpace reports whether a node that has a mark can write. If it cannot, it keeps the mark for as long as the
+// others could neither go on nor compare logs without a node that is silent, since only its vote could then help.
+func (m *Member) awaitSpace(ctx context.Context, mayWrite func() bool) bool {
+	for explainAt := time.Now(); !mayWrite(); {
+		v := m.survey(ctx, nil)
+		_, othersGoOn := v.find(func(s status) bool { return s.Leading && !hopeless(s, v) })
+		mayCompare := len(v.missing(m.names, m.currentRuling())) == 0
+		if othersGoOn || mayCompare || !pause(ctx, pollEvery) {
+			return false
+		}
+		if time.Now().After(explainAt) {
+			m.explain(errors.New("the disk is full, and the store needs this node's vote"))
+			explainAt = time.Now().Add(explainEvery)
+		}
+	}
+	return true
 }
 
 // resumeFromMark starts Raft on the old log, under the old ID.

@@ -213,7 +213,7 @@ func (m *Member) becomeVoter(ctx context.Context) error {
 			m.retire(true) // It has used up its receipt, and the store still needs its vote.
 		}
 		m.stopRun()
-		if ctx.Err() == nil {
+		if ctx.Err() == nil && !isDiskFull(err) {
 			_ = m.mark.erase() // It has given up on that run. Joining tries again.
 		}
 		if ctx.Err() != nil || errors.Is(err, errForeign) || isSuperseded(err) || errors.As(err, new(otherPeersError)) {
@@ -351,7 +351,7 @@ func (m *Member) retire(mayResume bool) {
 	m.stopRun()
 	if mayResume && !last.Damaged && len(m.names) > 1 {
 		m.leaveReceipt(r)
-	} else {
+	} else if !isDiskFull(m.ended) { //mutant:full-disk-keeps-mark
 		_ = m.mark.erase() // The run would only end again.
 	}
 }
