@@ -47,27 +47,62 @@ func TestAStandbysCopyReplacesNoLogThatHasMore(t *testing.T) {
 		d.w.Store.callsRoll = true
 		d.arrive(d.asking("host"))
 		d.w.Run(standbyLag)
-		heckler := d.lockOut()
+		d.arrive(d.asking("ada"))
 		restore := d.backUpDisks()
 		d.w.Run(400 * ms)
 		d.inTheOutage(d.owner().Kill)
 		restore()
 		d.w.Run(5 * time.Second)
+		expect(t, "she is in the room", d.state().Identified("ada") != nil, true)
+	})
+}
+
+func TestAStandbyHasALockAndARemovalAsSoonAsTheyAreAcknowledged(t *testing.T) {
+	inEachDisaster(t, func(t *testing.T, d *desk, prepare func(*desk) func()) {
+		strike := prepare(d)
+		d.arrive(d.asking("host"))
+		d.w.Run(standbyLag)
+		heckler := d.lockOut()
+		d.inTheOutage(d.owner().Kill)
+		strike()
 		d.expectLockedOut(t, heckler)
 	})
 }
 
-func TestALockThatItsStandbyLacksOutlastsAnOwnerThatMissesTheRollCall(t *testing.T) {
+func TestALockOutlastsAnOwnerThatHasNoStandbyAndMissesTheRollCall(t *testing.T) {
 	knownbug.Expect(t, "a stranger gets in")
 	atDesk(t, func(d *desk) {
 		d.w.Store.callsRoll = true
 		d.arrive(d.asking("host"))
 		d.w.Run(standbyLag)
 		restore, late := d.backUpDisks(), d.owner()
+		standby := d.w.workerOf(d.w.Store.table.Room(d.room).Standby)
 		d.admin(`policy {locked: true}`)
-		d.inTheOutage(func() { late.Isolate(4 * time.Second) })
+		d.inTheOutage(func() { late.Isolate(4 * time.Second); standby.Kill() })
 		restore()
 		d.w.Run(5 * time.Second)
 		expect(t, "a stranger gets in", d.arrive(d.asking("stranger")).attached != nil, false)
+	})
+}
+
+// The owner was replaced in the history that is lost, and no worker that knows of that is left.
+func TestWebhookIDsRiseUnderAnOwnerWhoseSuccessorWasLostWithTheLog(t *testing.T) {
+	knownbug.Expect(t, "later ids are higher")
+	atDesk(t, func(d *desk) {
+		d.w.Store.callsRoll = true
+		d.arrive(d.asking("host"))
+		restore, zombie := d.backUpDisks(), d.makeZombie()
+		lost := d.claim().GetEpoch()
+		d.inTheOutage(func() {
+			for _, w := range d.w.Workers {
+				if w != zombie {
+					w.Kill()
+				}
+			}
+			zombie.shards.isolated = false
+		})
+		restore()
+		// An id begins with its epoch.
+		expect(t, "later ids are higher", d.claim().GetEpoch() > lost, true)
 	})
 }

@@ -171,6 +171,7 @@ var mutants = []mutant{
 	{"a dropped guest's token counts for a while", TestRandomSchedulesOfOnlookers, "P1", edits{mutate.False("guests-grace")}},
 	{"an expired token admits no newcomer", TestRandomSchedulesOfRepeats, "P1", edits{mutate.False("expired-token")}},
 	{"a worker that is stopped in an outage keeps its rooms", TestAWorkerThatIsStoppedInAnOutageHandsItsIdleRoomsBackFirst, "expectation", edits{mutate.False("guard-last-copies")}},
+	{"a standby is sent a lock at once", TestAStandbyHasALockAndARemovalAsSoonAsTheyAreAcknowledged, "expectation", edits{mutate.False("door-to-standby")}},
 	{"a standby hands a room back", TestAMeetingKeepsItsLockIfItsOwnerIsLostWithTheDisks, "expectation", edits{mutate.False("recall-standby")}},
 	{"a standby replaces only a log that has less", TestAStandbysCopyReplacesNoLogThatHasMore, "expectation", edits{mutate.Value("copy-is-later", "h.worker.heardLost")}},
 	{"an Assign tells of its commit", TestARoomThatIsYoungerThanTheLastHeartbeatIsHandedBack, "expectation", edits{mutate.Skip("assign-progress")}},

@@ -31,6 +31,8 @@ var unitMutants = []struct {
 	{"a node follows no earlier lineage", "store/member", "TestANodeFollowsNoLeaderOfAnEarlierLineage", edits{mutate.Value("follow-no-earlier-lineage", "false")}},
 	{"a lineage is named above every witness's", "store/member", "TestAWitnessOfAFastClockCausesOneComparison", edits{mutate.Skip("name-above-witnesses")}},
 	{"a standby replaces no owner that has answered", "store/lead", "TestAStandbyIsAskedOnlyIfNoOwnerOfItsEpochHasAnswered", edits{mutate.Value("owner-before-standby", "false")}},
+	{"a mark waits for space", "store/member", "TestAFullDiskCostsNoMarkWhileANodeIsDown", edits{mutate.Value("mark-awaits-space", "mayWrite()")}},
+	{"a full disk leaves the mark", "store/member", "TestAFullDiskCostsNoMarkWhileANodeIsDown", edits{mutate.True("full-disk-keeps-mark")}},
 	{"a worker that cannot follow starts no roll call", "store", "TestAShardThatIsFoundedInTheWrongPlaceCallsTheRollOnceThatIsCorrected", edits{mutate.Value("roll-awaits-list", "false")}},
 
 	{"a gateway acknowledges only what has committed", "livekit/rtc", "TestACrashInAStoreOutageLosesNoPacket", edits{mutate.Statement("withhold-sack", "c.safe = true")}},

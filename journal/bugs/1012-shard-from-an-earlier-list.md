@@ -42,3 +42,6 @@ The reminder and its wait of 1.5 s are gone.
 **Cost.** Adding a shard takes a rolling restart. A cordon that is made meanwhile is sent to the pending shard once, with no answer awaited.
 
 **Left.** Servers that were away throughout, or are put back on the old settings, are not protected. Nor is a copy from between the undoing of an addition and its repeat.
+
+It was proposed to close that last case by never using a version of the list twice. But versions already rise through an undoing, and settings have none. What repeats is the list of stores, as the marked `TestThePresentSettingsAreNoEarlierListOfARestoredShard` shows.
+The restored shard, the settings and the silent added shard are then just as after taking out a dead pending shard, when the manual promises that servers start. Only a ban on adding a store again would tell the two apart, and only for settings that name the stores' ids. We have not built that.

@@ -26,3 +26,5 @@ Leaving such a node unready was the other option. That would cost the shard a co
 
 **Tests.** `TestMostDisksOfAnAbandonedBranchDestroyNoOther` and `TestANodeThatWasRuledGoneKeepsWhatOnlyItHas` run a store from the folder, and find every write. Each has a mutant.
 The first replaces a marked test that wanted the comparison itself to choose the one disk, which no rule can.
+
+Running meetings no longer go with such a disk. Their workers have heard a later generation than the kept log's, so [they hand their rooms back](../evidence-of-a-loss.md), as after [a second restore](4021-a-second-restore-from-a-longer-log.md).

@@ -21,9 +21,12 @@ The copy brings no summaries, since somebody whom it has may have left since, an
 
 **Tests.** `seeded.TestAMeetingKeepsItsLockIfItsOwnerIsLostWithTheDisks` fails without the fix, and its two guards have mutants too.
 
-**Cost.** None in normal running. No message or format changes, and a standby of the last release answers that it has nothing.
+A copy was up to 5.5 s old, so our first fix still lost a fresh lock. An owner now flags an append that changes who may come in, and the leader sends the standby those at once (`TestAStandbyHasALockAndARemovalAsSoonAsTheyAreAcknowledged`).
 
-**Left.** A copy is up to 5.5 s old, and an idle log has no standby. A late owner still has what they lack, and is only revoked: `TestALockThatItsStandbyLacksOutlastsAnOwnerThatMissesTheRollCall` is expected to fail.
+**Cost.** One more message for each change of policy, removal and end of a meeting, within the standbys' budget. Nothing stored changes. A standby of the last release answers that it has nothing.
+
+**Left.** A room may have no standby, or lose that too. A late owner then still has the lock, and is only revoked: `TestALockOutlastsAnOwnerThatHasNoStandbyAndMissesTheRollCall` is expected to fail.
+It could pass its lock and removals to the next owner as a restore does, by their dates. That needs a path from a revoked owner through a gateway, and strangers would get in until then. We have not built it.
 
 `TestRandomSchedulesOfRollCalls` expected a room whose owner died to go back to the disks. Now it kills the standby too in half of those restores and expects the same. In the other half it lets the standby catch up, and expects that nothing is lost.
 

@@ -38,4 +38,11 @@ In each of those runs the event's `time` was later than any before it, so an app
 
 **Not tried,** for lack of time: the second finder's hint, that an owner announce a loss when such a client resumes. The app would read the room again, but still skip ids until they pass the old ones.
 
-**Tests.** `TestEpochsRiseAfterARestoreThatNobodyWitnessed` and `TestALossThatOnlyAResumeShowsIsAnnounced` are expected to fail.
+## What is left
+
+Every comparison of logs has since begun a generation that follows the clock, and brought an `events.lost`. Ids now fall only if a room keeps its epoch through a restore, though the lost history had given it a later one, or if a clock was set back.
+The first takes an owner that was replaced without hearing of it, and the loss of its successor and that one's standby. `TestWebhookIDsRiseUnderAnOwnerWhoseSuccessorWasLostWithTheLog` shows it, and is expected to fail.
+An app that forgets its last ids at `events.lost`, as the manual says, misses nothing.
+
+We weighed two fixes, and built neither. Claiming every room again after a loss would end the promise that a room whose log is whole goes on with no gap.
+The lineage could lift the upper half of an id. But an id must be the same from every owner, so the room's state and each trimmed log would have to store that, and the last release would send other ids.

@@ -3104,8 +3104,10 @@ type Append struct {
 	ExpectedSize *uint32 `protobuf:"varint,9,opt,name=expected_size,json=expectedSize,proto3,oneof" json:"expected_size,omitempty"`
 	// That size is from a join's token, and so lowers none that the store has.
 	ExpectedAtLeast bool `protobuf:"varint,10,opt,name=expected_at_least,json=expectedAtLeast,proto3" json:"expected_at_least,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// One of the entries decides who may come in, so the room's standby is sent them as soon as they have committed.
+	GuardsDoor    bool `protobuf:"varint,800,opt,name=guards_door,json=guardsDoor,proto3" json:"guards_door,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Append) Reset() {
@@ -3211,6 +3213,13 @@ func (x *Append) GetExpectedSize() uint32 {
 func (x *Append) GetExpectedAtLeast() bool {
 	if x != nil {
 		return x.ExpectedAtLeast
+	}
+	return false
+}
+
+func (x *Append) GetGuardsDoor() bool {
+	if x != nil {
+		return x.GuardsDoor
 	}
 	return false
 }
@@ -5379,7 +5388,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05claim\x18\x03 \x01(\v2\x12.lantern.log.ClaimR\x05claim\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\rR\x03era\x12\x1c\n" +
-	"\tunwritten\x18\x05 \x01(\bR\tunwritten\"\xf5\x02\n" +
+	"\tunwritten\x18\x05 \x01(\bR\tunwritten\"\x97\x03\n" +
 	"\x06Append\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -5392,7 +5401,9 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\tessential\x18\b \x01(\bR\tessential\x12(\n" +
 	"\rexpected_size\x18\t \x01(\rH\x00R\fexpectedSize\x88\x01\x01\x12*\n" +
 	"\x11expected_at_least\x18\n" +
-	" \x01(\bR\x0fexpectedAtLeastB\x10\n" +
+	" \x01(\bR\x0fexpectedAtLeast\x12 \n" +
+	"\vguards_door\x18\xa0\x06 \x01(\bR\n" +
+	"guardsDoorB\x10\n" +
 	"\x0e_expected_sizeJ\x04\by\x10z\"0\n" +
 	"\x04Acks\x12(\n" +
 	"\x04acks\x18\x01 \x03(\v2\x14.lantern.cluster.AckR\x04acks\"K\n" +

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // Writer is the replica of a room's owner. It applies an entry when it proposes it, so that the
@@ -91,12 +92,20 @@ func (w *Writer) Unsent(size int) *clusterpb.Append {
 		encoded, entry := w.At(w.sent+1).Entry, w.proposals[w.sent-w.committed].Entry
 		next.Entries, size = append(next.Entries, encoded), size-len(encoded)
 		next.Saving, next.Essential = cmp.Or(entry.Saving, next.Saving), next.Essential && room.Essential(entry)
+		next.GuardsDoor = next.GuardsDoor || guardsDoor(entry)
 		if entry.ExpectedSize != nil {
 			replaced := next.ExpectedSize != nil && !next.ExpectedAtLeast
 			next.ExpectedSize, next.ExpectedAtLeast = entry.ExpectedSize, room.OnlyRaisesExpected(entry) && !replaced
 		}
 	}
 	return next
+}
+
+// guardsDoor reports whether an entry changes who may come in. A standby may have to hand those back, if the store loses them.
+func guardsDoor(entry *logpb.Entry) bool {
+	event := entry.Event
+	removes := event.GetBarred() != nil || event.GetLeft().GetReason() == signalpb.Leave_REASON_REMOVED || entry.GetRestored() != nil
+	return removes || event.GetReadmitted() != nil || event.GetPolicy() != nil || event.GetEnded() != nil || entry.Saving != nil
 }
 
 // Rewind has every uncommitted entry sent again.

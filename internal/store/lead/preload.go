@@ -140,16 +140,26 @@ func (t *Term) refreshStandbys() {
 			continue
 		}
 		if room := t.settled(s.rooms[0]); room != nil {
-			t.refresh(room)
+			t.refresh(room, refreshRecords)
 		}
 		s.rooms = s.rooms[1:]
 	}
 }
 
-func (t *Term) refresh(room *roomlog.Room) {
+// refreshAtOnce sends some rooms' standbys all that has committed. Those that the budget does not cover wait for the pass.
+func (t *Term) refreshAtOnce(names []string) {
+	for _, name := range names {
+		if room := t.settled(name); room != nil && t.preloads.refreshBudget.TokensAt(t.now) > 0 {
+			t.refresh(room, 1)
+		}
+	}
+}
+
+// refresh sends a standby what it lacks, if that is enough records or has waited for long.
+func (t *Term) refresh(room *roomlog.Room, enough uint64) {
 	to := t.workers[room.Standby.GetId()]
 	p := t.loaded(to, room)
-	if to == nil || to.backedUp() || p.position == room.End || room.End-p.position < refreshRecords && t.now.Sub(p.at) < refreshLatest {
+	if to == nil || to.backedUp() || p.position == room.End || room.End-p.position < enough && t.now.Sub(p.at) < refreshLatest {
 		return
 	}
 	t.preloads.refreshBudget.ReserveN(t.now, min(unloadedSize(room, p), refreshBurst))

@@ -11,7 +11,7 @@ import (
 
 func fullAppend(t testing.TB) []byte {
 	a := &clusterpb.Append{Room: "räum", Epoch: 1 << 60, Position: 300, Entries: [][]byte{[]byte("a"), {}}, Participants: 15, Version: 2, Ended: true, Essential: true}
-	set := 3 // Saving and the two fields of the expected size are rare, and are left to the general codec.
+	set := 4 // Saving, GuardsDoor and the two fields of the expected size are rare, and are left to the general codec.
 	a.ProtoReflect().Range(func(protoreflect.FieldDescriptor, protoreflect.Value) bool { set++; return true })
 	if set != a.ProtoReflect().Descriptor().Fields().Len() {
 		t.Fatal("Append has a new field, which the parser must learn to stay fast")

@@ -58,6 +58,9 @@ func (t *Term) append(from *Peer, a *clusterpb.Append) {
 
 	r := &t.round
 	r.Entries += len(a.GetEntries())
+	if a.GetGuardsDoor() { //mutant:door-to-standby
+		r.doors = append(r.doors, w.Room)
+	}
 	if from.acksAt >= len(r.acks) || r.acks[from.acksAt].to != from {
 		from.acksAt, r.acks = len(r.acks), append(r.acks, pendingAcks{from, make([]byte, 0, 256)})
 	}

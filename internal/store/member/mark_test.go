@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/store/logfile"
 	"github.com/lanternwork/lantern/internal/store/replication"
 )
@@ -109,6 +110,21 @@ func TestANodeThatLeavesAReceiptLeavesNoMark(t *testing.T) {
 		s.checkHalted(follower, behind)
 		start(leader)
 		s.checkWhole(era, s.nodes...)
+	})
+}
+
+// The receipt was only in the memory of the node that then crashed.
+func TestACleanStopAndACrashHaltNoShardWithANodeDown(t *testing.T) {
+	knownbug.Expect(t, "no write is acknowledged")
+	withMarks(t, func(t *testing.T, s *testStore, leader, follower, down *testNode) {
+		kill(down)
+		stopCleanly(follower)
+		kill(leader)
+		start(leader, follower)
+		time.Sleep(10 * time.Second)
+		if !s.tryWrite() {
+			t.Error("no write is acknowledged")
+		}
 	})
 }
 
