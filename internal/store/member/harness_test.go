@@ -306,6 +306,11 @@ func (s *testStore) eventually(what string, condition func() bool) {
 	s.t.Helper()
 	for deadline := time.Now().Add(timeout); !condition(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
+			for _, n := range s.nodes {
+				if err := n.failed.Load(); err != nil {
+					s.t.Errorf("%s has exited: %v", n.cfg.Name, *err)
+				}
+			}
 			s.t.Fatalf("%s: not after %s: %+v", what, timeout, newPeers(s.network, s.addresses, s.set).survey(context.Background(), "", nil))
 		}
 	}
