@@ -5,6 +5,7 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"flag"
 	"fmt"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -174,7 +176,16 @@ func (n *localNode) start(t testing.TB) {
 	}
 	go func() {
 		defer close(ended)
-		if err := Run(ctx, cfg); err != nil {
+		err := Run(ctx, cfg)
+		// A child that another test has forked holds this process's locks and ports until its exec.
+		for errors.Is(err, member.ErrDataInUse) || errors.Is(err, syscall.EADDRINUSE) {
+			time.Sleep(20 * time.Millisecond)
+			if ctx.Err() != nil {
+				return
+			}
+			err = Run(ctx, cfg)
+		}
+		if err != nil {
 			t.Error(err)
 		}
 	}()

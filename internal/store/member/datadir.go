@@ -83,13 +83,16 @@ type stored struct {
 	earlier *etcddata.Replica
 }
 
+// ErrDataInUse means that a data directory is locked.
+var ErrDataInUse = errors.New("another process is using")
+
 func openDataDir(path string) (*dataDir, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("--data: %w", err)
 	}
 	lock, err := fileutil.TryLockFile(filepath.Join(path, lockFile), os.O_WRONLY|os.O_CREATE, 0o600)
 	if errors.Is(err, fileutil.ErrLocked) {
-		return nil, fmt.Errorf("--data: another process is using %s", path)
+		return nil, fmt.Errorf("--data: %w %s", ErrDataInUse, path)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("--data: %w", err)

@@ -16,6 +16,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -220,6 +221,10 @@ func start(nodes ...*testNode) {
 		running.Go(func() {
 			for ctx.Err() == nil {
 				m, err := Start(ctx, n.cfg)
+				// A child that another test has forked holds this process's locks and ports until its exec.
+				if heldByChild := errors.Is(err, ErrDataInUse) || errors.Is(err, syscall.EADDRINUSE); heldByChild && pause(ctx, pollEvery) {
+					continue
+				}
 				if err != nil {
 					if ctx.Err() == nil {
 						n.failed.Store(&err)
