@@ -26,7 +26,7 @@ Her slots begin with no SSRC, in a range that her count of handoffs picks, becau
 Each was shown by Chromium or `rtc-node`. A simulated phone that shared the guess would have passed.
 
 - **That the gateway could give the old records up at once.** The balancer sends the resume to another gateway, so the call must still be able to move. The certificate now changes at the resume.
-- **That SCTP would go on.** Both clients send a new INIT, keep their channels open, and forget what was in flight. So the client must first acknowledge all that it was sent. Marks of the old association must not reach the new one, and the call notes where they end.
+- **That SCTP would go on.** Both clients send a new INIT, keep their channels open, and forget what was in flight. So the client first acknowledges all that it was sent, or [is sent that again](bugs/4324-a-renewal-with-no-relay-left-a-client-dark.md). Marks of the old association must not reach the new one, and the call notes where they end.
 - **That every resume restarts ICE.** With one peer connection `rtc-node` made no handshake until the fingerprint changed in every answer.
 - **That the Rust SDK repeats what it has sent.** It lost 83 packets through a second resume, since it trims its copies as they leave. By their source the Android and Swift SDKs keep theirs, so only they are asked for a second resume. For any other, a gap after the restart is a rejoin, so that its app knows.
 

@@ -91,7 +91,7 @@ func newCall(now time.Time, server *Server, h *hello, main, receiver *delegate.D
 	c.subscriptions = newSubscriptions(s, receiver)
 	c.deliveries = &deliveries{participantSession: s, to: c.down, floor: s.position}
 	c.news = newNews(s, c.publications, c.subscriptions, c.deliveries)
-	c.deliveries.news, c.down.progress, c.subscriptions.unlist = c.news, c.deliveries.progress, c.news.unlist
+	c.deliveries.news, c.down.deliveries, c.subscriptions.unlist = c.news, c.deliveries, c.news.unlist
 	c.news.summary, s.save = c.sealedSummary, c.news.renewToken
 	c.negotiator = &negotiator{participantSession: s, up: c.up, down: c.down, publications: c.publications, subscriptions: c.subscriptions}
 	return c

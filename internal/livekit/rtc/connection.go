@@ -37,8 +37,8 @@ type connection struct {
 	session       *delegate.Delegate
 	opensChannels bool
 	messages      *messages
-	// progress returns how far the room's messages have come on this connection, or zeros if they go on another.
-	progress func() (acknowledged, sent uint64)
+	// deliveries is nil if the room's messages go on another connection.
+	deliveries *deliveries
 
 	// changes has those of the transport and its tracks. unnumbered of them bring payload types, and the last has described.
 	changes    *queue
@@ -70,7 +70,6 @@ type connection struct {
 func (s *participantSession) newConnection(session *delegate.Delegate, ms *messages, opensChannels bool) *connection {
 	c := &connection{participantSession: s, session: session, opensChannels: opensChannels, messages: ms, changes: s.newQueue(session)}
 	c.dtls, c.fingerprint = s.server.dtls, s.server.dtls.Fingerprint
-	c.progress = func() (_, _ uint64) { return 0, 0 }
 	c.channels = datachannel.New(c.channelConfig())
 	return c
 }
@@ -80,7 +79,7 @@ func (c *connection) channelConfig() datachannel.Config {
 		Lossy: lossyLabel, MaxMessage: maxPacket, ReceiveLossy: c.messages.takeLossy, Random: rand.Uint32,
 		Write: func(packet []byte) {
 			if c.records != nil {
-				acknowledged, sent := c.progress()
+				acknowledged, sent := c.deliveries.progress()
 				c.session.SendData(c.records.Seal(packet), acknowledged, sent)
 			}
 		},

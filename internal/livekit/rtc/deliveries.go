@@ -28,8 +28,8 @@ type parcel struct {
 	// sender is 0 for the app's server, and for somebody hidden, of whom no client is told.
 	sender     uint32
 	fromServer bool
-	// encoded is dropped once it has been sent, with the receipt.
-	encoded []byte
+	encoded    []byte
+	// receipt is set once it has been sent.
 	receipt datachannel.Receipt
 }
 
@@ -75,19 +75,20 @@ func (ds *deliveries) encode(sender *signalpb.Participant, m *signalpb.AppMessag
 
 // add takes a message with the sender by whom the client is to know it, or nil if no roster has her.
 func (ds *deliveries) add(event *signalpb.Event, listed *signalpb.Participant) {
-	p := parcel{position: max(event.GetPosition(), 1), sender: listed.GetId()}
-	if p.position <= ds.had {
-		if ds.handed != nil && p.position > ds.floor {
-			p.receipt = *ds.handed
-			ds.sent = append(ds.sent, p)
-		}
+	p := parcel{position: max(event.GetPosition(), 1), sender: listed.GetId(), fromServer: event.GetActor() == 0}
+	inHand := p.position <= ds.had
+	if inHand && (ds.handed == nil || p.position <= ds.floor) {
 		return
 	}
 	p.encoded = ds.encode(cmp.Or(listed, ds.sender(event.GetActor())), event.GetMessage(), p.position)
 	if p.encoded == nil {
 		return
 	}
-	p.fromServer = event.GetActor() == 0
+	if inHand {
+		p.receipt = *ds.handed
+		ds.sent = append(ds.sent, p)
+		return
+	}
 	ds.held, ds.heldBytes = append(ds.held, p), ds.heldBytes+len(p.encoded)
 	if ds.heldBytes > maxBacklog {
 		ds.end(rejoin(livekitpb.DisconnectReason_STATE_MISMATCH, "the client does not read its data channel"))
@@ -125,8 +126,17 @@ func (ds *deliveries) flushLossy() {
 // settle forgets the packets that the client has acknowledged.
 func (ds *deliveries) settle() {
 	for len(ds.sent) > 0 && ds.to.channels.Delivered(ds.sent[0].receipt) {
-		ds.had, ds.sent, ds.delivered = max(ds.had, ds.sent[0].position), ds.sent[1:], ds.now
+		ds.had, ds.delivered = max(ds.had, ds.sent[0].position), ds.now
+		ds.sent[0], ds.sent = parcel{}, ds.sent[1:]
 	}
+}
+
+// takeBack has the packets sent again that were in the hands of an association which is gone.
+func (ds *deliveries) takeBack() {
+	for _, p := range ds.sent {
+		ds.had, ds.heldBytes = min(ds.had, p.position-1), ds.heldBytes+len(p.encoded)
+	}
+	ds.sent, ds.held, ds.handed = nil, slices.Concat(ds.sent, ds.held), nil
 }
 
 // flush returns when it can go on, or zero.
@@ -146,7 +156,7 @@ func (ds *deliveries) flush() time.Time {
 			ds.to.channels.Send(reliableLabel, session.Encode(&livekitpb.DataPacket{ParticipantSid: ds.meeting.ParticipantSID(0), Sequence: uint32(p.position)}))
 		}
 		ds.pop()
-		p.encoded, p.receipt = nil, ds.to.channels.Receipt()
+		p.receipt = ds.to.channels.Receipt()
 		ds.sent, ds.inheriting = append(ds.sent, p), false
 	}
 	return time.Time{}
@@ -202,8 +212,11 @@ func (ds *deliveries) owes(position uint64) bool {
 // acknowledged returns the position through which the client has acknowledged every packet.
 func (ds *deliveries) acknowledged() uint64 { return ds.before(ds.sent, ds.held) }
 
-// progress also returns the position through which every packet has left the gateway whole.
+// progress also returns the position through which every packet has left the gateway whole. With no deliveries, both are 0.
 func (ds *deliveries) progress() (acknowledged, sent uint64) {
+	if ds == nil {
+		return 0, 0
+	}
 	acknowledged = ds.acknowledged()
 	if gone := sort.Search(len(ds.sent), func(i int) bool { return !ds.to.channels.Sent(ds.sent[i].receipt) }); gone > 0 {
 		sent = ds.sent[gone-1].position

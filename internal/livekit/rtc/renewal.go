@@ -9,8 +9,8 @@ import (
 )
 
 // This file replaces keys that the room has dropped. The client resumes, is shown a new certificate, and makes another handshake.
-// Recent builds of libwebrtc then restart SCTP too, and forget all that it held. So the client first acknowledges all that
-// it was sent. If its SDK keeps what it has sent, it afterwards resumes once more to repeat that. journal/renewed-keys.md has the reasons.
+// Recent builds of libwebrtc then restart SCTP too, and forget all that it held. So it is sent again what it had not
+// acknowledged. If its SDK keeps what it has sent, it afterwards resumes once more to repeat that. journal/renewed-keys.md has the reasons.
 
 // renewal is how far a connection has come with that.
 type renewal int
@@ -40,12 +40,13 @@ func (c *connection) dropKeys() {
 // renewalDue reports that a resume would now replace some keys.
 func (c *call) renewalDue() bool {
 	dropped := slices.ContainsFunc(c.connections(), func(conn *connection) bool { return conn.renewal == keysDropped })
-	return dropped && c.up.session.Epoch() == c.down.session.Epoch() && len(c.deliveries.sent) == 0
+	return dropped && c.up.session.Epoch() == c.down.session.Epoch()
 }
 
-// followRenewal asks for each of the two resumes when its time has come.
+// followRenewal asks for each of the two resumes when its time has come. The first waits for her acknowledgements, since
+// an older SDK drops no copy. If her path has ended with the last owner, she is asked to resume for that.
 func (c *call) followRenewal() {
-	due := c.renewalDue()
+	due := c.renewalDue() && len(c.deliveries.sent) == 0
 	if due && !c.renewalAsked {
 		c.askForResume()
 	}
@@ -91,13 +92,20 @@ func (c *connection) endRenewal(packet []byte) bool {
 	case !datachannel.IsInit(packet):
 		return false
 	case c.opensChannels:
-		c.renewal, c.channels = notRenewing, c.channels.Restarted()
+		c.restartChannels(notRenewing)
 	case ms.fencing || !ms.outbox.empty(): // Their marks would be taken for the new association's.
 		return false
 	default:
-		c.renewal, c.channels = restarted, c.channels.Restarted()
+		c.restartChannels(restarted)
 		restart := &livekitpb.Restart{Position: ms.session.Position(), Sequence: ms.order.last}
 		ms.ledger, ms.order = ledger{}, sequencer{last: ms.order.last, restart: restart}
 	}
 	return true
+}
+
+func (c *connection) restartChannels(next renewal) {
+	c.renewal, c.channels = next, c.channels.Restarted()
+	if c.deliveries != nil {
+		c.deliveries.takeBack()
+	}
 }

@@ -181,3 +181,34 @@ func TestAClientThatCannotRenewItsKeysJoinsAgain(t *testing.T) {
 		}
 	}
 }
+
+// With no relay her path has ended with the old owner, so she can acknowledge nothing before she resumes.
+func TestAResumeRenewsKeysWithPacketsOnTheirWayAndLosesNone(t *testing.T) {
+	const feed = `feed{events{actor:1 message{data:"x"}} events{message{data:"y"}}}`
+	for _, elsewhere := range []bool{false, true} {
+		b := benchOf(t, "node")
+		b.save()
+		claims, last := b.lastToken(), b
+		b.client.deaf = true
+		b.roomSays(feed)
+		if elsewhere {
+			b = last.resumesElsewhere(claims, func(next *bench) {
+				next.hears(feed)
+				next.asksOf(last)
+			})
+			b.commit()
+		}
+		b.roomSays(keylessOwner)
+		b.resumes()
+		if b.up.renewal != shaking {
+			t.Fatal("the resume has renewed nothing")
+		}
+		b.client.deaf, b.client.inbound = false, nil
+		b.shakesHands()
+		b.restartsSCTP(1000)
+		b.pass(time.Second)
+		if got := b.client.payloads(); got != "xy" {
+			t.Errorf("after a handover: %v, the client has got %q", elsewhere, got)
+		}
+	}
+}
