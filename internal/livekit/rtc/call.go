@@ -27,7 +27,7 @@ const (
 	lastPacketsWait = 250 * time.Millisecond
 	// settleTime is a little longer than the Rust SDK takes over a resume.
 	settleTime = 3300 * time.Millisecond
-	// restartWait is longer than livekit-client takes to give up a resume whose ICE restart has failed.
+	// restartWait is how long after a resume an ICE restart is awaited. That is longer than livekit-client takes to give up one that has failed.
 	restartWait = 3 * time.Second
 	// turnLength is how many of the room's messages are taken before the client gets a turn.
 	turnLength = 256
@@ -56,6 +56,8 @@ type call struct {
 	// astray counts the ticks for which it should have resumed, and settled is when it can do so again.
 	astray  int
 	settled time.Time
+	// resumeAsked is when it was last asked to resume on its present socket, or zero.
+	resumeAsked time.Time
 	// renewalAsked says that the client has been asked to resume for new keys.
 	renewalAsked bool
 	// listening says that packets are still awaited from a client that has left.

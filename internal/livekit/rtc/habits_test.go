@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/room"
@@ -154,5 +155,47 @@ func TestASectionIsReusedAtLastOnceItsTrackHasBeenUnlisted(t *testing.T) {
 		}
 		holder[mid] = track
 		b.roomSays(fmt.Sprintf(`feed{events{restricted{track:%d viewers{}}}}`, track))
+	}
+}
+
+// An offer that is open at its ICE restart makes livekit-client join again, and the Rust SDK takes that one's answer for the restart's.
+func TestAClientIsAskedForNoOfferWhileItIsAboutToRestartICE(t *testing.T) {
+	asked := func(b *bench) bool {
+		return slices.ContainsFunc(b.told(), func(m *livekitpb.ToClient) bool { return m.GetSectionsWanted() != nil })
+	}
+	for _, restarts := range []bool{true, false} {
+		b := benchAs(t, "sdk=node")
+		offer := b.offerWithAudio(1)
+		b.takes(offer)
+		b.pass(time.Second)
+		b.socket = nil
+		b.bobSpeaksOn(4)
+		b.bobSpeaksOn(5)
+		b.resumes()
+		b.pass(time.Second)
+		if asked(b) {
+			t.Fatal("the client is asked for an offer ahead of its restart")
+		}
+		if restarts {
+			offer.GetOffer().Sdp = ufragLine.ReplaceAllString(offer.GetOffer().Sdp, "ice-ufrag:next")
+			b.takes(offer)
+		} else {
+			b.pass(5 * time.Second)
+		}
+		if !asked(b) {
+			t.Errorf("it has restarted ICE: %v, and is never asked", restarts)
+		}
+	}
+}
+
+// The Rust SDK takes a second request for the failure of its resume, and joins again at the next.
+func TestTwoReasonsToResumeAreOneRequest(t *testing.T) {
+	b := benchAs(t, "sdk=node&protocol=16")
+	b.takes(offerOf(t, "firefox"))
+	b.commit()
+	b.told()
+	b.roomSays(strings.Replace(keylessOwner, "192.0.2.1", "192.0.2.2", 1))
+	if leaves := slices.DeleteFunc(b.told(), func(m *livekitpb.ToClient) bool { return m.GetLeave() == nil }); len(leaves) != 1 {
+		t.Errorf("the client is sent %v", leaves)
 	}
 }

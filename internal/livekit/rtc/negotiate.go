@@ -43,6 +43,8 @@ type negotiator struct {
 	decoy bool
 	// resting is until when the client must not be asked for an offer.
 	resting time.Time
+	// restartBy is until when it may be about to restart ICE. SDKs cannot do that with an offer open, so none is asked for.
+	restartBy time.Time
 }
 
 // takeOffer reports whether the offer starts ICE anew.
@@ -58,7 +60,7 @@ func (n *negotiator) takeOffer(m *livekitpb.Description) (restarts bool) {
 	// Firefox refuses new ICE credentials that it has not asked for.
 	restarts = n.last == nil || n.last.Ufrag != offer.Ufrag
 	if restarts {
-		n.up.endpoint = n.up.present()
+		n.up.endpoint, n.restartBy = n.up.present(), time.Time{}
 	}
 	answer := &livekitpb.Description{Type: "answer", Id: m.GetId()}
 	fresh := n.publications.accept(offer)
@@ -128,7 +130,7 @@ func (n *negotiator) catchUp() {
 // begin starts a negotiation if the client's sections no longer have the tracks that they should.
 func (n *negotiator) begin() {
 	n.subscriptions.decide()
-	if n.agreed == n.subscriptions.revision && !n.due {
+	if n.agreed == n.subscriptions.revision && !n.due || n.now.Before(n.restartBy) {
 		return
 	}
 	switch lacking, outdated := n.subscriptions.outdated(); {
@@ -187,6 +189,8 @@ func (n *negotiator) takeAnswer(m *livekitpb.Description) {
 func (n *negotiator) repeat() {
 	n.awaited, n.subscriptions.changed = 0, true
 	if n.up == n.down {
+		n.restartBy = n.now.Add(restartWait)
+		n.after(restartWait, func() {})
 		return
 	}
 	present, answers, sock := n.down.present(), n.down.channels.Answers(), n.socket

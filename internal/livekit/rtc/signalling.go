@@ -47,7 +47,7 @@ func (c *call) resume(sock *socket, h *hello) {
 	if client := c.hello.GetClient(); client != nil {
 		client.Network = h.GetClient().GetNetwork()
 	}
-	c.messages.repeats, c.mute, c.astray = c.now.Add(repeatWait), 0, 0
+	c.messages.repeats, c.mute, c.astray, c.resumeAsked = c.now.Add(repeatWait), 0, 0, time.Time{}
 	if c.hello.settles() {
 		c.settled = c.now.Add(settleTime)
 	}
@@ -187,6 +187,10 @@ func (c *call) askForResume() {
 		})
 		return
 	}
+	if c.since(c.resumeAsked) < tick { // The Rust SDK would take a second request for the failure of its resume.
+		return
+	}
+	c.resumeAsked = c.now
 	if c.hello.understandsResume() {
 		leave := &livekitpb.Leave{Reason: livekitpb.DisconnectReason_MIGRATION, Next: livekitpb.Leave_NEXT_RESUME}
 		c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Leave{Leave: leave}})
