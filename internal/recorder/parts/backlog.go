@@ -11,7 +11,7 @@ import (
 	"github.com/lanternwork/lantern/internal/recorder/storage"
 )
 
-// A round may take any time. Meanwhile its writer changes the part's pulseFile every pulseEvery, so that a finisher waits for it.
+// A round may take any time, and any number of tries. Meanwhile its writer changes the part's pulseFile every pulseEvery, so that a finisher waits for it.
 const pulseFile, pulseEvery, stillFor = "pulse", retryAfter / 2, 3 * retryAfter
 
 // pulse changes a part's pulseFile until stop is called.

@@ -77,7 +77,6 @@ func (r *round) try(ctx context.Context, place Place) error {
 	if err := json.Unmarshal(r.last.Manifest, &described); err != nil {
 		return err
 	}
-	defer pulse(ctx, place, described.Name)()
 	var all errgroup.Group
 	all.SetLimit(writesAtOnce)
 	for name, next := range r.writes {

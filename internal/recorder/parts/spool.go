@@ -157,8 +157,11 @@ func (p *spooledPart) recover(ctx context.Context, to storage.Storage) error {
 	defer p.release()
 	queue, err := p.read()
 	if err == nil && len(queue) > 0 {
-		place := Place{Storage: to, folder: queue[0].Folder}
-		err = persist(ctx, func() error { return storeSpooled(ctx, place, filepath.Base(p.folder), queue) })
+		place, part := Place{Storage: to, folder: queue[0].Folder}, filepath.Base(p.folder)
+		if closed, _ := IsClosed(ctx, place); !closed { // storeSpooled asks again, and reports any error.
+			defer pulse(ctx, place, part)()
+		}
+		err = persist(ctx, func() error { return storeSpooled(ctx, place, part, queue) })
 	}
 	if err == nil {
 		p.remove()

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -108,4 +111,43 @@ func TestAFinisherWaitsForASpoolThatIsSlowToStore(t *testing.T) {
 			t.Errorf("got %v", r)
 		}
 	})
+}
+
+// nearlyFull takes small files, and at once refuses to append media until there is space.
+type nearlyFull struct {
+	storage.Storage
+	spacious *atomic.Bool
+}
+
+func (n nearlyFull) Append(ctx context.Context, name string, offset int64, data []byte) error {
+	if !n.spacious.Load() {
+		return syscall.ENOSPC
+	}
+	return n.Storage.Append(ctx, name, offset, data)
+}
+
+func TestAFinisherWaitsForABacklogThatIsRefusedAtOnce(t *testing.T) {
+	for name, store := range map[string]func(*testing.T, storage.Storage){
+		"in memory": func(t *testing.T, to storage.Storage) {
+			_ = speak(t, PlaceOf(to, "room", "id"), 0, 5).Close()
+		},
+		"in a spool": func(t *testing.T, to storage.Storage) {
+			_ = leftByAKill(t, storage.Folder(t.TempDir())).Recover(t.Context(), to)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				folder, spacious := storage.Folder(t.TempDir()), new(atomic.Bool)
+				var storing sync.WaitGroup
+				storing.Go(func() { store(t, nearlyFull{folder, spacious}) })
+				time.Sleep(3 * retryAfter)
+				time.AfterFunc(3*stillFor, func() { spacious.Store(true) })
+				check(t, AwaitBacklogs(t.Context(), PlaceOf(folder, "room", "id")))
+				if !spacious.Load() {
+					t.Error("the recording may be finished while its backlog waits")
+				}
+				storing.Wait()
+			})
+		})
+	}
 }

@@ -150,7 +150,10 @@ func (w *Writer) Close() error {
 func (w *Writer) store(ctx context.Context) error {
 	for queue := w.beginRound(); len(queue) > 0; queue = w.beginRound() {
 		r := newRound(queue, roundSize)
-		if err := persist(ctx, func() error { return w.note(r, r.try(ctx, w.place)) }); err != nil {
+		stopPulse := w.Pulse(ctx)
+		err := persist(ctx, func() error { return w.note(r, r.try(ctx, w.place)) })
+		stopPulse()
+		if err != nil {
 			return err
 		}
 	}
