@@ -11,7 +11,7 @@
 - A holder whose last packet was 10 dB below her peak is pausing, and keeps that peak for the usual 600 to 1,200 ms. One who is cut off in mid-sound still yields after 100 ms.
 - A voice that is 20 dB above a holder of under -40 dBov takes the slot with its first packet. That covers longer pauses.
 
-The second rule was proposed for holders of any loudness. That would let a cough replace somebody who speaks at a usual level, so it has the limit.
+The first rule was [later narrowed](4540-silent-holders-shut-a-speaker-out.md) to murmurs. The second was proposed for holders of any loudness. That would let a cough replace somebody who speaks at a usual level, so it has the limit.
 
 **Test.** `speaker.TestAPauseWithNoPacketsCostsNoPartOfTheNextWord` clipped 1 to 3 s of her 20 s before.
 

@@ -32,8 +32,7 @@ const (
 	// A holder is as loud as its loudest packet of this window and the last, which carries it
 	// over the pauses between words.
 	window = 600 * time.Millisecond
-	// One that has sent nothing at all for this long has stopped, unless it had fallen
-	// quiet first. That is a pause under discontinuous transmission.
+	// One that has sent nothing at all for this long has stopped, or pauses under discontinuous transmission.
 	stopped = 100 * time.Millisecond
 	// A track that comes in bursts is waited for longer, if they are at most this far apart.
 	longestWait = time.Second
@@ -122,7 +121,7 @@ func (s *talkerSlot) loudness(now time.Duration) int {
 	if s.track == 0 {
 		return -1
 	}
-	if s.overdue(now) && !s.pausing {
+	if s.overdue(now) {
 		return 0
 	}
 	peak, lastPeak := s.peaks(now)
@@ -189,15 +188,33 @@ func (s *Selector) holdsTheRest(sender uint32, place int) bool {
 
 // quietest returns the slot that a newcomer of some loudness may contend for. If there is none, its loudness is above any.
 func (s *Selector) quietest(newcomer int, now time.Duration) (place, loudness int) {
+	// A murmur that is not alone is most likely no speech, so it must leave the slots of those who are about to go on.
+	background := newcomer < murmur && s.holdsSound(now)
 	loudness = silence + 1
 	for i := range s.talkerSlots {
-		slot := &s.talkerSlots[i]
-		barred := slot.track != 0 && slot.track == s.reserved[i] && now-s.reservedAt < reserveSpan && newcomer < murmur
-		if l := slot.loudness(now); l < loudness && !barred {
+		if l := s.talkerSlots[i].loudness(now); l < loudness && (!background || !s.awaits(i, newcomer, now)) {
 			place, loudness = i, l
 		}
 	}
 	return place, loudness
+}
+
+// holdsSound reports whether any holder is sending more than an open microphone does.
+func (s *Selector) holdsSound(now time.Duration) bool {
+	for i := range s.talkerSlots {
+		if slot := &s.talkerSlots[i]; slot.loudness(now) >= speech && !slot.pausing {
+			return true
+		}
+	}
+	return false
+}
+
+// awaits reports whether a slot's holder is on her way back after a crash, or is louder than a newcomer and only between words.
+func (s *Selector) awaits(place, newcomer int, now time.Duration) bool {
+	slot := &s.talkerSlots[place]
+	reserved := slot.track != 0 && slot.track == s.reserved[place] && now-s.reservedAt < reserveSpan
+	peak, lastPeak := slot.peaks(now)
+	return reserved || slot.pausing && newcomer < max(peak, lastPeak)+margin
 }
 
 // contend notes that track is louder than a holder. If too many are, it is not remembered.

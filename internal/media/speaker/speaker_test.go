@@ -74,18 +74,17 @@ func TestWhoIsClipped(t *testing.T) {
 func TestAPauseWithNoPacketsCostsNoPartOfTheNextWord(t *testing.T) {
 	const word = 800 * ms
 	for name, c := range map[string]struct {
-		others uint8
-		pause  time.Duration
+		level, others uint8
+		pause         time.Duration
 	}{
-		"a short one among murmurs":       {48, 460 * ms},
-		"a short one among softer voices": {30, 460 * ms},
-		"a long one among murmurs":        {48, 3 * time.Second},
+		"a short one among murmurs": {35, 48, 460 * ms},
+		"a long one among murmurs":  {20, 48, 3 * time.Second},
 	} {
 		var s Selector
 		var clipped time.Duration
 		for at := time.Duration(0); at < 20*time.Second; at += 20 * ms {
 			if paused := at%(word+c.pause) - word; paused < 0 {
-				if _, selected := s.hear(9, 20, start+at); !selected {
+				if _, selected := s.hear(9, c.level, start+at); !selected {
 					clipped += 20 * ms
 				}
 			} else if paused < 200*ms || paused%(400*ms) == 200*ms {
@@ -98,6 +97,20 @@ func TestAPauseWithNoPacketsCostsNoPartOfTheNextWord(t *testing.T) {
 		}
 		if clipped != 0 {
 			t.Errorf("%s: her words were clipped for %v", name, clipped)
+		}
+	}
+}
+
+func TestThreeWhoHaveFallenSilentShutNobodyOut(t *testing.T) {
+	for _, level := range []uint8{25, 43} {
+		var s Selector
+		for at := time.Duration(0); at < 700*ms; at += 20 * ms {
+			for track := range uint32(TalkerSlots) {
+				s.hear(track+1, between(0, 500*ms, 20)(at), start+at)
+			}
+		}
+		if _, selected := s.hear(9, level, start+900*ms); !selected {
+			t.Errorf("a lone voice at -%d dBov is not heard", level)
 		}
 	}
 }
@@ -123,20 +136,23 @@ func TestSeatsAreKeptFreedAndRestored(t *testing.T) {
 }
 
 // After a crash, people reach the new owner in the order of their distance from it.
-func TestAReservedSlotWaitsForItsTalkerUnlessAVoiceNeedsIt(t *testing.T) {
+func TestAReservedSlotIsKeptOnlyFromAMurmurAmongOthers(t *testing.T) {
 	for name, c := range map[string]struct {
-		level uint8
-		at    time.Duration
-		taken bool
+		// holder is the level of the first of the logged talkers to come back.
+		holder, level uint8
+		at            time.Duration
+		taken         bool
 	}{
-		"a murmur":            {44, 20 * ms, false},
-		"a murmur much later": {44, time.Second, true},
-		"a voice":             {30, 20 * ms, true},
+		"a murmur beside another": {44, 44, 20 * ms, false},
+		"a murmur much later":     {44, 44, time.Second, true},
+		"a voice":                 {44, 30, 20 * ms, true},
+		"a lone soft voice":       {silence, 44, 20 * ms, true},
 	} {
 		var s Selector
 		for place := range TalkerSlots {
 			s.Reserve(place, uint32(place+1), start)
 		}
+		s.hear(2, c.holder, start+c.at)
 		if _, taken := s.hear(9, c.level, start+c.at); taken != c.taken {
 			t.Errorf("%s takes a slot: %v", name, taken)
 		}
@@ -145,9 +161,8 @@ func TestAReservedSlotWaitsForItsTalkerUnlessAVoiceNeedsIt(t *testing.T) {
 	for place := range TalkerSlots {
 		s.Reserve(place, uint32(place+1), start)
 	}
-	s.hear(2, silence, start)
-	if place, taken := s.hear(9, 44, start+20*ms); place != 1 || !taken {
-		t.Errorf("a murmur does not get the slot of a talker who has come, and is silent: %d, %v", place, taken)
+	if _, taken := s.hear(9, 44, start+20*ms); !taken {
+		t.Error("a soft voice that comes before anybody else is not heard")
 	}
 }
 

@@ -1,0 +1,13 @@
+# 4540 and 4542. Slots that waited for their talkers shut a lone speaker out
+
+**Found by** a model that tested the fixes of [bug 4090](4090-the-start-of-every-phrase-was-lost.md) and [bug 4301](4301-a-murmur-took-the-speakers-slot-at-a-crash.md), which had caused these. Neither was released.
+
+**Showed as** 200 to 760 ms missing from a speaker who began just after three others had said "yes" (4540), and 400 ms from a soft voice that began at a crash (4542). In both cases nobody else was speaking.
+
+**Cause.** A holder in a pause kept her slot against anybody who was not louder, and every normal end of speech looks like a pause. A reserved slot was closed to anything below -40 dBov, however long its talker had been silent.
+
+**Fix.** One rule replaces both. A slot that waits for its talker is closed only to a murmur, and only while some other holder is sounding. A voice, or whoever is alone, takes it with the first packet.
+
+**Tests.** `speaker.TestThreeWhoHaveFallenSilentShutNobodyOut` and `TestAReservedSlotIsKeptOnlyFromAMurmurAmongOthers` failed before. The test of 4090 lost its case of three softer voices, who may now take a pausing speaker's slot, as in 614bbe3f.
+
+**Cost.** If a murmur with no slot is the very first to reach a successor, it takes a reserved one. Should that be the speaker's, she takes it back with her first packet, and loses what she had sent to the failed worker.
