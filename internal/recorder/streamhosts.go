@@ -23,11 +23,7 @@ func ParseStreamHosts(items []string) (StreamHosts, error) {
 		if pattern == "" || pattern == "none" {
 			continue
 		}
-		filler := "a"
-		if isForAddresses(pattern) {
-			filler = "0"
-		}
-		example, ok := recording.ParseHost(strings.ReplaceAll(pattern, "*", filler))
+		example, ok := exampleOf(pattern)
 		if !ok {
 			return StreamHosts{}, fmt.Errorf("%q matches no host: give a name such as *.example.com or an IP address, with no scheme or port", item)
 		}
@@ -37,6 +33,16 @@ func ParseStreamHosts(items []string) (StreamHosts, error) {
 		hosts.patterns = append(hosts.patterns, pattern)
 	}
 	return hosts, nil
+}
+
+// exampleOf returns a host that a pattern matches, if there is any.
+func exampleOf(pattern string) (string, bool) {
+	if !isForAddresses(pattern) {
+		return recording.ParseHost(strings.ReplaceAll(pattern, "*", "a"))
+	}
+	const dotsInAddress = 3
+	lacking := strings.Repeat(".1", max(dotsInAddress-strings.Count(pattern, "."), 0))
+	return recording.ParseHost(strings.ReplaceAll(strings.Replace(pattern, "*", "1"+lacking, 1), "*", "1"))
 }
 
 // isForAddresses reports whether a pattern is like 10.0.0.*, which must not match the name 10.0.0.example.com.

@@ -17,9 +17,9 @@ func streamHosts(t *testing.T, list string) StreamHosts {
 }
 
 func TestAStreamGoesOnlyWhereTheOperatorAllows(t *testing.T) {
-	hosts := streamHosts(t, "*.Example.com, tv ,192.0.2.*,[2001:DB8:0::1],none,")
+	hosts := streamHosts(t, "*.Example.com, tv ,192.0.2.*,198.*,[2001:DB8:0::1],none,")
 	for server, allowed := range map[string]bool{
-		"Live.Example.com:443": true, "live.example.com.": true, "tv": true, "ada:secret@tv": true, "192.0.2.7": true, "[2001:db8::1]:1935": true,
+		"Live.Example.com:443": true, "live.example.com.": true, "tv": true, "ada:secret@tv": true, "192.0.2.7": true, "198.51.100.1": true, "[2001:db8::1]:1935": true,
 		"example.com.other": false, "tv@other": false, "other/a.example.com": false, "none": false, "192.0.2.other": false,
 		"127.0.0.1:23950:a.example.com:1935": false, strings.Repeat("0", 246) + "177.0.0.1.example.com": false,
 	} {

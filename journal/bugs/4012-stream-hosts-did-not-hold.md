@@ -20,3 +20,5 @@ Patterns are trimmed, and one that can match no host stops the recorder at its s
 **Tests.** `recorder.TestAStreamGoesOnlyWhereTheOperatorAllows` fails by the old check for both URLs and for the space. `recording.TestAStreamsURLIsRefusedIfParsersCouldDisagreeAboutIt` has the other spellings.
 
 **Cost.** `?` and `[...]` in a pattern, which the manual never offered, are refused.
+
+**A mistake of the fix** (4543). The check at the start put "0" for each star, and so refused `10.*` and `192.168.*`. A model that tested the fix found that before any release. A star may now stand for several numbers there too, and the first test has such a pattern.
