@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/room/recording"
@@ -114,6 +115,11 @@ func (h *hold) tell(capturing bool, problem string) {
 			troubledGauge.Inc()
 		} else if report.Problem != "" && problem == "" {
 			troubledGauge.Dec()
+		}
+		if capturing {
+			report.Lapsed = nil
+		} else if report.Capturing {
+			report.Lapsed = timestamppb.New(h.clock.now())
 		}
 		if report.Capturing != capturing || report.Problem != problem {
 			report.Capturing, report.Problem = capturing, problem

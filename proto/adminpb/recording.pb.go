@@ -609,7 +609,9 @@ type RecorderReport struct {
 	// Ends a recording that is finishing. Only its files, holes and problem count. With a problem the recording has failed.
 	Result *Recording `protobuf:"bytes,9,opt,name=result,proto3" json:"result,omitempty"`
 	// Counts the holder's reports, which can overtake each other.
-	Sequence      uint64 `protobuf:"varint,10,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,10,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// When it stopped capturing, on the room's clock. An outage may keep that from the owner for long.
+	Lapsed        *timestamppb.Timestamp `protobuf:"bytes,880,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -712,6 +714,13 @@ func (x *RecorderReport) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *RecorderReport) GetLapsed() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Lapsed
+	}
+	return nil
 }
 
 // Assignment answers a RecorderReport.
@@ -848,7 +857,7 @@ const file_adminpb_recording_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\"!\n" +
 	"\tVacancies\x12\x14\n" +
-	"\x05rooms\x18\x01 \x03(\tR\x05rooms\"\xa4\x02\n" +
+	"\x05rooms\x18\x01 \x03(\tR\x05rooms\"\xd9\x02\n" +
 	"\x0eRecorderReport\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x0e\n" +
@@ -860,7 +869,8 @@ const file_adminpb_recording_proto_rawDesc = "" +
 	"\arelease\x18\b \x01(\bR\arelease\x120\n" +
 	"\x06result\x18\t \x01(\v2\x18.lantern.admin.RecordingR\x06result\x12\x1a\n" +
 	"\bsequence\x18\n" +
-	" \x01(\x04R\bsequence\"\xb3\x01\n" +
+	" \x01(\x04R\bsequence\x123\n" +
+	"\x06lapsed\x18\xf0\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x06lapsed\"\xb3\x01\n" +
 	"\n" +
 	"Assignment\x126\n" +
 	"\trecording\x18\x01 \x01(\v2\x18.lantern.admin.RecordingR\trecording\x12\x12\n" +
@@ -905,13 +915,14 @@ var file_adminpb_recording_proto_depIdxs = []int32{
 	9,  // 7: lantern.admin.Span.from:type_name -> google.protobuf.Timestamp
 	9,  // 8: lantern.admin.Span.to:type_name -> google.protobuf.Timestamp
 	3,  // 9: lantern.admin.RecorderReport.result:type_name -> lantern.admin.Recording
-	3,  // 10: lantern.admin.Assignment.recording:type_name -> lantern.admin.Recording
-	9,  // 11: lantern.admin.Assignment.now:type_name -> google.protobuf.Timestamp
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 10: lantern.admin.RecorderReport.lapsed:type_name -> google.protobuf.Timestamp
+	3,  // 11: lantern.admin.Assignment.recording:type_name -> lantern.admin.Recording
+	9,  // 12: lantern.admin.Assignment.now:type_name -> google.protobuf.Timestamp
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_adminpb_recording_proto_init() }

@@ -27,14 +27,15 @@ func Lack(r *logpb.Recording, since, now time.Duration) *logpb.Entry {
 	return change(r, func(r *logpb.Recording) { openHole(r.Shown, timestampOf(since)) })
 }
 
-// listLapse has a stream's holes follow a change of its state, which took place at a time on the room's clock.
-func listLapse(shown *adminpb.Recording, before string, at time.Duration) {
+// listLapse has a stream's holes follow the news that it went out, or came back, at some time.
+func listLapse(shown *adminpb.Recording, before string, at *timestamppb.Timestamp) {
+	outBeforeItsStop := shown.State == Finishing && shown.Stopped.AsTime().Sub(at.AsTime()) > ShortestHole
 	switch {
 	case shown.Format != RTMP:
-	case before == Active && shown.State == Interrupted:
-		openHole(shown, timestampOf(at))
+	case before == Active && shown.State == Interrupted, outBeforeItsStop:
+		openHole(shown, at)
 	case before == Interrupted && shown.State == Active:
-		closeHole(shown, timestampOf(at))
+		closeHole(shown, at)
 	}
 }
 

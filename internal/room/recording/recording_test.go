@@ -67,7 +67,7 @@ func TestAStreamListsEachTimeThatItWasOut(t *testing.T) {
 	l = l.With(Lose(l[0], 20*second))
 	report(30*second, &adminpb.RecorderReport{Holder: 2})
 	report(32*second, &adminpb.RecorderReport{Holder: 2, Id: "id", Capturing: true})
-	report(40*second, &adminpb.RecorderReport{Holder: 2, Id: "id", Problem: "the server has gone"})
+	report(48*second, &adminpb.RecorderReport{Holder: 2, Id: "id", Problem: "the server has gone", Lapsed: timestampOf(40 * second)})
 	stop := Stop(l[0])
 	stop.TimeUs = (50 * second).Microseconds()
 	l = l.With(stop)
@@ -78,5 +78,18 @@ func TestAStreamListsEachTimeThatItWasOut(t *testing.T) {
 	}
 	if l[0].Shown.State != Finished || holes != " 0-10 20-32 40-50" {
 		t.Errorf("it is %s, with the holes%s", l[0].Shown.State, holes)
+	}
+}
+
+func TestAStreamThatIsStoppedBeforeItsRecorderIsMissedHasAHole(t *testing.T) {
+	l := List{}.With(Start("id", "", &signalpb.StartRecording{Format: RTMP, SealedUrl: []byte("key")}))
+	l = l.With(l.Report(&adminpb.RecorderReport{Holder: 1}, 0))
+	l = l.With(l.Report(&adminpb.RecorderReport{Holder: 1, Id: "id", Capturing: true}, 0))
+	stop := Stop(l[0])
+	stop.TimeUs = (12 * time.Second).Microseconds()
+	l = l.With(stop)
+	l = l.With(Lose(l[0], 10*time.Second))
+	if holes := l[0].Shown.Holes; len(holes) != 1 || holes[0].From.Seconds != 10 {
+		t.Errorf("the holes are %v", holes)
 	}
 }

@@ -43,7 +43,7 @@ func (l List) outcomeOf(report *adminpb.RecorderReport, now time.Duration) *logp
 	reported := l.Find(report.Id)
 	return change(reported, func(r *logpb.Recording) {
 		follow(r, report)
-		listLapse(r.Shown, reported.Shown.State, now)
+		listLapse(r.Shown, reported.Shown.State, cmp.Or(report.Lapsed, timestampOf(now)))
 	})
 }
 
@@ -91,7 +91,7 @@ func Lose(held *logpb.Recording, since time.Duration) *logpb.Entry {
 	return change(held, func(r *logpb.Recording) {
 		vacate(r)
 		r.Shown.Problem = "the recorder " + r.Shown.Recorder + " stopped answering"
-		listLapse(r.Shown, held.Shown.State, since)
+		listLapse(r.Shown, held.Shown.State, timestampOf(since))
 	})
 }
 

@@ -27,8 +27,8 @@ type recorders struct {
 
 type recorderSigns struct {
 	signsOfLife
-	// reported is on the awake clock.
-	reported time.Duration
+	// reported is on the awake clock, which stands still in an outage, and reportedAt is the same moment on the room's.
+	reported, reportedAt time.Duration
 	// lacking is since when it has lacked a track, on the room's clock, or 0.
 	lacking time.Duration
 	// cutOff says that it has media, and has sent no report for so long that another recorder would do better.
@@ -48,6 +48,7 @@ func (r *recorders) report(report *adminpb.RecorderReport, answer func(*clusterp
 	}
 	if signs := r.signs[report.Holder]; signs != nil {
 		signs.reported, signs.heard, signs.cutOff = r.awake, r.awake, false
+		signs.reportedAt = r.clock()
 	}
 	held := r.state.Recordings().HeldBy(report.Holder)
 	assignment := &adminpb.Assignment{Recording: cmp.Or(held, r.state.Recordings().Find(report.Id)).GetShown(), Part: held.GetPart(), Version: r.state.Version()}
@@ -87,7 +88,7 @@ func (r *recorders) tick(now time.Duration) {
 		}
 		r.tickWithin(holderTick)
 		if each.Holder != 0 {
-			r.signs[each.Holder] = cmp.Or(before[each.Holder], &recorderSigns{signsOfLife: signsOfLife{heard: r.awake}, reported: r.awake})
+			r.signs[each.Holder] = cmp.Or(before[each.Holder], &recorderSigns{signsOfLife: signsOfLife{heard: r.awake}, reported: r.awake, reportedAt: now})
 		}
 		if entry := cmp.Or(r.judge(each, now), recording.Overdue(each, now)); entry != nil {
 			r.propose(entry)
@@ -130,6 +131,6 @@ func (r *recorders) cutOff(held *logpb.Recording) bool {
 func (r *recorders) lose(held *logpb.Recording) *logpb.Entry {
 	r.log.Warn("a recorder has fallen silent", "recording", held.Shown.Id, "recorder", held.Shown.Recorder)
 	recordersLost.Inc()
-	silence := r.awake - r.signs[held.Holder].heard
-	return recording.Lose(held, r.clock()-silence)
+	signs := r.signs[held.Holder]
+	return recording.Lose(held, max(signs.reportedAt, signs.media))
 }
