@@ -26,6 +26,8 @@ type Format struct {
 	Grow func(payload []byte, bytes int)
 	// MayReorder reports that the payload begins a frame which may be shown before earlier ones.
 	MayReorder func(payload []byte) bool
+	// HidesLayer reports that the payload is of a spatial layer which viewers cannot tell from the others.
+	HidesLayer func(payload []byte) bool
 }
 
 // Video lists the video codecs, with the one that nearly every client has first.
@@ -56,6 +58,7 @@ func newFormat(codec signalpb.Codec) Format {
 		Normalize:  func(_, payload []byte) []byte { return payload },
 		Grow:       func([]byte, int) {},
 		MayReorder: func([]byte) bool { return false },
+		HidesLayer: func([]byte) bool { return false },
 	}
 	switch codec {
 	case signalpb.Codec_CODEC_OPUS:
@@ -67,7 +70,7 @@ func newFormat(codec signalpb.Codec) Format {
 	case signalpb.Codec_CODEC_H264:
 		f.HasParameterSets, f.DropsPadding, f.Inspect, f.Grow, f.MayReorder = true, true, inspectH264, GrowLastUnit, BeginsBFrame
 	case signalpb.Codec_CODEC_AV1:
-		f.DropsPadding, f.Inspect, f.Grow = true, inspectAV1, nil
+		f.DropsPadding, f.Inspect, f.Grow, f.HidesLayer = true, inspectAV1, nil, beginsAV1SpatialLayer
 	case signalpb.Codec_CODEC_UNSPECIFIED:
 	}
 	return f

@@ -8,7 +8,7 @@ import (
 )
 
 // Flaws are the mistakes in an encoder's settings that keep viewers from playing its media.
-type Flaws struct{ BFrames, Oversize, RareKeyframes bool }
+type Flaws struct{ BFrames, Oversize, RareKeyframes, SpatialLayers bool }
 
 // String says what is wrong and what to do about it. It is empty if nothing is.
 func (f Flaws) String() string {
@@ -22,6 +22,9 @@ func (f Flaws) String() string {
 	if f.RareKeyframes {
 		all = append(all, "Viewers wait too long for a keyframe. Set the encoder's keyframe interval to 1 s.")
 	}
+	if f.SpatialLayers {
+		all = append(all, "The AV1 video has spatial layers, which viewers cannot play. Use a scalability mode with one, such as L1T3.")
+	}
 	return strings.Join(all, " ")
 }
 
@@ -32,6 +35,13 @@ func (l *layer) noteBFrame(p *Packet) {
 	shownEarlier := int32(p.Timestamp+t.shift.timestamp-t.newest.timestamp) < 0
 	if sentLater && shownEarlier && l.format.MayReorder(p.Payload) {
 		l.track.publisher.quality.Flaws.BFrames = true
+	}
+}
+
+// noteHiddenLayer takes each packet.
+func (l *layer) noteHiddenLayer(p *Packet) {
+	if l.format.HidesLayer(p.Payload) {
+		l.track.publisher.quality.Flaws.SpatialLayers = true
 	}
 }
 

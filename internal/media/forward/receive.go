@@ -304,6 +304,7 @@ func (l *layer) admit(p *Packet, now time.Duration) {
 	p.Track, p.Codec, p.Layer, p.Run = t.info.Id, l.format.Codec, l.number, l.run
 	p.Payload = l.format.Normalize(t.room.scratch.widened[:0], p.Payload)
 	l.noteBFrame(p)
+	l.noteHiddenLayer(p)
 	p.retransmitted = l.continued && l.wentElsewhere(p, now)
 	p.played = p.retransmitted || l.key == 0 && !t.audio() && l.predatesTurn(p, now) //mutant:entry-is-news
 	p.info = l.format.Inspect(p.Payload)
