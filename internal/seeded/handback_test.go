@@ -69,6 +69,19 @@ func TestAStandbyHasALockAndARemovalAsSoonAsTheyAreAcknowledged(t *testing.T) {
 	})
 }
 
+func TestAStandbyHasAGuestsRemovalAsSoonAsItIsAcknowledged(t *testing.T) {
+	inEachDisaster(t, func(t *testing.T, d *desk, prepare func(*desk) func()) {
+		strike := prepare(d)
+		d.arrive(d.asking("host"))
+		d.knock("gus")
+		d.w.Run(standbyLag)
+		d.admin(`admit {identity: "gus" deny: true}`)
+		d.inTheOutage(d.owner().Kill)
+		strike()
+		expect(t, "he is removed", d.state().Removal("gus") != nil, true)
+	})
+}
+
 func TestALockOutlastsAnOwnerThatHasNoStandbyAndMissesTheRollCall(t *testing.T) {
 	knownbug.Expect(t, "a stranger gets in")
 	atDesk(t, func(d *desk) {

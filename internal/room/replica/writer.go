@@ -105,7 +105,8 @@ func (w *Writer) Unsent(size int) *clusterpb.Append {
 func guardsDoor(entry *logpb.Entry) bool {
 	event := entry.Event
 	removes := event.GetBarred() != nil || event.GetLeft().GetReason() == signalpb.Leave_REASON_REMOVED || entry.GetRestored() != nil
-	return removes || event.GetReadmitted() != nil || event.GetPolicy() != nil || event.GetEnded() != nil || entry.Saving != nil
+	denies := event.GetGuest().GetState() == signalpb.Guest_STATE_DENIED
+	return removes || denies || event.GetReadmitted() != nil || event.GetPolicy() != nil || event.GetEnded() != nil || entry.Saving != nil
 }
 
 // Rewind has every uncommitted entry sent again.
