@@ -10,7 +10,7 @@ The store, the owner and the gateway each guessed why something of a backup was 
 
 | Record | Its date |
 | --- | --- |
-| A backup | When its part was read |
+| A backup's room | When its settings were last set. In a file of version 6, when its part was read |
 | Saved settings | When a caller last set them, even to the same values. Restored ones keep their backup's date |
 | A deletion | Its tombstone's expiry less 7 days, and in a log its entry's time |
 | A meeting's policy | When somebody last set it |
@@ -22,7 +22,7 @@ A shard that began on empty disks may have a new clock, so whatever a caller has
 
 | Question | Chosen | Not chosen |
 | --- | --- | --- |
-| The date of a backup's room | That of its part. Files keep their format, and old ones need no rule of their own | A date for each room, which the store would have had to keep up with every repeated call |
+| The date of a backup's room | Its own, which the store keeps with each change | That of its part, less a second for commits. We built that first, and a slower commit was undone ([bug 4503](bugs/4503-a-slow-commit-was-undone.md)) |
 | The date of a tombstone | Its expiry. An old one then reads as from the start of its era, which is right for both of its uses | A new field, and a rule for tombstones without it |
 | Which shards remember deletions | Those that a gateway tells to, with each deletion, since only gateways hear every shard | All, always: every cluster would copy a week's deletions forward every two minutes |
 | Too many tombstones | One that stands for all further deletions, after which a restore needs `--missing` and says so | Refusing deletions, which the manual promises to take; or forgetting some in silence |
@@ -43,4 +43,4 @@ After old disks, or a second era, the time of the loss is not known. Any remembe
 
 ## Cost
 
-Version 7 adds three fields to a timeline, two to an entry, one to a deletion, and a list of readmissions to a snapshot, which shares the limit of 10,000 with removals.
+Version 7 adds three fields to a timeline, two to an entry, two to a change of saved settings, and a list of readmissions to a snapshot, which shares the limit of 10,000 with removals.

@@ -24,6 +24,16 @@ func (s *State) RemovalsInForce(now time.Duration) (all []*logpb.Removal) {
 	return all
 }
 
+// DatedSaved returns the saved settings as the store keeps them while the room has a log, or nil.
+func (s *State) DatedSaved() *logpb.Saved {
+	if s.saved == nil || s.timeline.GetSavedUs() == 0 {
+		return s.saved
+	}
+	dated := settingsOnly(s.saved)
+	dated.Timeline = &logpb.Timeline{SavedUs: s.timeline.SavedUs}
+	return dated
+}
+
 // LogID tells the log from others of its name, for a restore in version 6.
 func (s *State) LogID() int64 { return s.history().GetSinceUs() }
 
@@ -67,7 +77,7 @@ func (s *State) restore(command *clusterpb.Command) (entries []*logpb.Entry) {
 	switch m := command.Restore; {
 	case m.Saved != nil:
 		// A gateway of version 6 sends no basis, and asks only for rooms that are wanted.
-		entries, refusal = s.restoreSaved(cmp.Or(m.Basis, &clusterpb.RestoreBasis{TakenUs: m.TakenUs, Missing: true}), settingsOnly(m.Saved))
+		entries, refusal = s.restoreSaved(cmp.Or(m.Basis, &clusterpb.RestoreBasis{TakenUs: m.TakenUs, Missing: true}), m.Saved)
 	case s.Version() < version.RestoreDates && m.LogId == s.LogID(): // It keeps no readmissions, so whatever it lacks may have been lifted.
 		refusal = hasLater()
 	default:
@@ -88,11 +98,17 @@ func hasLater() *signalpb.Error {
 func (s *State) restoreSaved(basis *clusterpb.RestoreBasis, saved *logpb.Saved) (entries []*logpb.Entry, refusal *signalpb.Error) {
 	t := s.history()
 	savedUs, policyUs, isDated := t.SavedUs, t.PolicyUs, s.Version() >= version.RestoreDates
+	dateUs := restoring.DateOf(basis, saved)
 	if !isDated {
 		savedUs, policyUs = s.guessDates()
 	}
 	switch restoring.Settings(basis, saved, restoring.Live{Saved: s.saved, DateUs: savedUs, Restored: t.Restored}) {
 	case restoring.Same: // Another copy of the call has come first.
+		return []*logpb.Entry{{}}, nil
+	case restoring.Redate:
+		if isDated {
+			return []*logpb.Entry{{ConfirmsSaved: true, BackupTakenUs: dateUs}}, nil
+		}
 		return []*logpb.Entry{{}}, nil
 	case restoring.Keep:
 		return nil, hasLater()
@@ -107,11 +123,11 @@ func (s *State) restoreSaved(basis *clusterpb.RestoreBasis, saved *logpb.Saved) 
 	if !s.Ended() && s.metadata == s.saved.GetMetadata() && s.metadata != saved.Metadata {
 		entries = append(entries, &logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Metadata{Metadata: &signalpb.Metadata{Value: saved.Metadata}}}})
 	}
-	saving := &logpb.Entry{Saving: &logpb.Saving{Saved: saved}}
+	saving := &logpb.Entry{Saving: &logpb.Saving{Saved: settingsOnly(saved)}}
 	entries = append(entries, saving)
 	for _, entry := range entries {
 		if isDated {
-			entry.BackupTakenUs = basis.GetTakenUs()
+			entry.BackupTakenUs, saving.Saving.DateUs = dateUs, dateUs
 		}
 	}
 	return entries, s.checkSpace(saving)

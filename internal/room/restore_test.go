@@ -208,3 +208,23 @@ func TestARestoreThatPutsSomebodyOutBarsNoNewerToken(t *testing.T) {
 		t.Errorf("the room has %v, and {%v}", r.Identified("eve"), r.Removal("eve"))
 	}
 }
+
+func TestAnOlderBackupLosesToALaterOneThatChangedNothing(t *testing.T) {
+	r := newDatedRoom(Version, nil)
+	r.MeasureWith(func() Space { return Space{Now: r.now} })
+	command := &clusterpb.Command{Create: true, Change: parse(`policy{locked:true}`)}
+	if saving := r.saving(command); saving.DateUs != r.now.Microseconds() {
+		t.Errorf("the store is given {%v}", saving)
+	}
+	r.command(command)
+	openedUs, lockedUs, basis := r.backUp().TakenUs, r.backUp().TakenUs, r.backUp()
+	for _, backup := range []*logpb.Saved{
+		{Policy: r.Saved().Policy, Timeline: &logpb.Timeline{SavedUs: lockedUs}},
+		{Policy: changedPolicy(nil, nil), Timeline: &logpb.Timeline{SavedUs: openedUs}},
+	} {
+		r.command(&clusterpb.Command{Restore: &clusterpb.RestoreLog{Saved: backup, Basis: basis}})
+	}
+	if got := r.DatedSaved(); !got.Policy.GetLocked() || got.Timeline.SavedUs != lockedUs {
+		t.Errorf("the room has {%v}", got)
+	}
+}

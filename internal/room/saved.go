@@ -46,7 +46,11 @@ func (s *State) saving(command *clusterpb.Command) *logpb.Saving {
 	if proto.Equal(saved, settingsOnly(s.saved)) {
 		return nil
 	}
-	return &logpb.Saving{Saved: saved}
+	saving := &logpb.Saving{Saved: saved}
+	if s.measure != nil && s.Version() >= version.RestoreDates {
+		saving.DateUs = s.measure().Now.Microseconds()
+	}
+	return saving
 }
 
 // confirmsSaved reports whether a command whose target is the saved room sets it to what it is. That copies nothing, and outranks a backup.

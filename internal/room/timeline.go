@@ -86,10 +86,10 @@ func (s *State) trackTimeline(entry *logpb.Entry) {
 	}
 }
 
-// inherit takes the timeline that the store has kept with the saved settings. That of restored ones has only their date.
+// inherit takes the timeline that the store has kept with the saved settings. Unless a log has bequeathed it, it has only their date.
 func (s *State) inherit(kept *logpb.Timeline) {
 	s.timeline = new(logpb.Timeline)
-	if kept.Restored && kept.Started == nil {
+	if kept.SavedUs != 0 && kept.Started == nil {
 		s.timeline = s.guessTimeline()
 	}
 	proto.Merge(s.timeline, kept)

@@ -156,7 +156,9 @@ type BackupRoom struct {
 	// Each is an encoded lantern.log.Removal.
 	Removals [][]byte `protobuf:"bytes,3,rep,name=removals,proto3" json:"removals,omitempty"`
 	// With removals: tells their log from a later one of its name. Only version 6 reads it, and takes removals for any other log.
-	LogId         int64 `protobuf:"varint,4,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	LogId int64 `protobuf:"varint,4,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// With saved: when that was last set, in microseconds since 1970, or 0 if that is not known.
+	SavedUs       int64 `protobuf:"varint,820,opt,name=saved_us,json=savedUs,proto3" json:"saved_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +217,13 @@ func (x *BackupRoom) GetRemovals() [][]byte {
 func (x *BackupRoom) GetLogId() int64 {
 	if x != nil {
 		return x.LogId
+	}
+	return 0
+}
+
+func (x *BackupRoom) GetSavedUs() int64 {
+	if x != nil {
+		return x.SavedUs
 	}
 	return 0
 }
@@ -550,13 +559,14 @@ const file_adminpb_backup_proto_rawDesc = "" +
 	"\fBackupSource\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\rR\x03era\x120\n" +
-	"\x05taken\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\"\x83\x01\n" +
+	"\x05taken\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\"\x9f\x01\n" +
 	"\n" +
 	"BackupRoom\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x05saved\x18\x02 \x01(\v2\x18.lantern.admin.SavedRoomR\x05saved\x12\x1a\n" +
 	"\bremovals\x18\x03 \x03(\fR\bremovals\x12\x15\n" +
-	"\x06log_id\x18\x04 \x01(\x03R\x05logId\"\x89\x01\n" +
+	"\x06log_id\x18\x04 \x01(\x03R\x05logId\x12\x1a\n" +
+	"\bsaved_us\x18\xb4\x06 \x01(\x03R\asavedUs\"\x89\x01\n" +
 	"\aRestore\x123\n" +
 	"\x06source\x18\x01 \x01(\v2\x1b.lantern.admin.BackupSourceR\x06source\x12/\n" +
 	"\x05rooms\x18\x02 \x03(\v2\x19.lantern.admin.BackupRoomR\x05rooms\x12\x18\n" +

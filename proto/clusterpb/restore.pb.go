@@ -28,7 +28,7 @@ type RestoreBasis struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// When the backup was taken, on the clock of the shard that it is of.
 	TakenUs int64 `protobuf:"varint,1,opt,name=taken_us,json=takenUs,proto3" json:"taken_us,omitempty"`
-	// Whatever is dated then or later came after that shard's loss. It is 0 if the shard is still in the backup's era.
+	// Whatever is dated then or later came after that shard's loss. It is 0 if the shard's log cannot have gone back since the backup.
 	LostUs int64 `protobuf:"varint,2,opt,name=lost_us,json=lostUs,proto3" json:"lost_us,omitempty"`
 	// The shard has since begun on empty disks, so lately that all deletions since are remembered.
 	Emptied bool `protobuf:"varint,3,opt,name=emptied,proto3" json:"emptied,omitempty"`

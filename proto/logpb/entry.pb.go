@@ -152,7 +152,7 @@ type Entry struct {
 	Saving *Saving `protobuf:"bytes,120,opt,name=saving,proto3" json:"saving,omitempty"`
 	// The admin API asked that nothing of this meeting be saved. From version 4.
 	Temporary bool `protobuf:"varint,121,opt,name=temporary,proto3" json:"temporary,omitempty"`
-	// The entry's settings are from a backup that was taken then, in microseconds since 1970. From version 7.
+	// The entry's settings are from a backup, in which they have this date, in microseconds since 1970. From version 7.
 	BackupTakenUs int64 `protobuf:"varint,820,opt,name=backup_taken_us,json=backupTakenUs,proto3" json:"backup_taken_us,omitempty"`
 	// A caller has set the saved settings to what they were. From version 7.
 	ConfirmsSaved bool `protobuf:"varint,821,opt,name=confirms_saved,json=confirmsSaved,proto3" json:"confirms_saved,omitempty"`
@@ -1973,7 +1973,7 @@ type Timeline struct {
 	SinceUs int64 `protobuf:"varint,232,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`
 	// The saved settings were last set or deleted.
 	SavedUs int64 `protobuf:"varint,820,opt,name=saved_us,json=savedUs,proto3" json:"saved_us,omitempty"`
-	// They are from a backup, and saved_us is when that was taken.
+	// They are from a backup, and saved_us is their date in that.
 	Restored bool `protobuf:"varint,821,opt,name=restored,proto3" json:"restored,omitempty"`
 	// Somebody last set the running meeting's policy.
 	PolicyUs      int64 `protobuf:"varint,822,opt,name=policy_us,json=policyUs,proto3" json:"policy_us,omitempty"`
@@ -2128,7 +2128,9 @@ type Saving struct {
 	// With the entry that opens a log: when the room's last log went, in microseconds since 1970. Its last meeting had ended by then.
 	IdleSinceUs int64 `protobuf:"varint,2,opt,name=idle_since_us,json=idleSinceUs,proto3" json:"idle_since_us,omitempty"`
 	// With a deletion: a restore may yet come, so the store must remember it. From version 7.
-	Remember      bool `protobuf:"varint,820,opt,name=remember,proto3" json:"remember,omitempty"`
+	Remember bool `protobuf:"varint,820,opt,name=remember,proto3" json:"remember,omitempty"`
+	// With saved: the date that the store keeps with them for backups. It is no later than Timeline.saved_us. From version 7.
+	DateUs        int64 `protobuf:"varint,821,opt,name=date_us,json=dateUs,proto3" json:"date_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2182,6 +2184,13 @@ func (x *Saving) GetRemember() bool {
 		return x.Remember
 	}
 	return false
+}
+
+func (x *Saving) GetDateUs() int64 {
+	if x != nil {
+		return x.DateUs
+	}
+	return 0
 }
 
 // EndedSession is what it takes to send a participant who is out the rest of its feed. The fields are as in Member.
@@ -5544,11 +5553,12 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\tpolicy_us\x18\xb6\x06 \x01(\x03R\bpolicyUsJ\x06\b\xe6\x01\x10\xe7\x01J\x06\b\xe7\x01\x10\xe8\x01\"=\n" +
 	"\x06Moment\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
-	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\"s\n" +
+	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\"\x8d\x01\n" +
 	"\x06Saving\x12(\n" +
 	"\x05saved\x18\x01 \x01(\v2\x12.lantern.log.SavedR\x05saved\x12\"\n" +
 	"\ridle_since_us\x18\x02 \x01(\x03R\vidleSinceUs\x12\x1b\n" +
-	"\bremember\x18\xb4\x06 \x01(\bR\bremember\"\xfa\x01\n" +
+	"\bremember\x18\xb4\x06 \x01(\bR\bremember\x12\x18\n" +
+	"\adate_us\x18\xb5\x06 \x01(\x03R\x06dateUs\"\xfa\x01\n" +
 	"\fEndedSession\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x1f\n" +
 	"\vsecret_hash\x18\x02 \x01(\fR\n" +

@@ -111,7 +111,7 @@ func (c *call) backUpSaved(page backupPage, into *adminpb.BackupPart) (next back
 	for _, stored := range listed.GetSaved() {
 		saved := storedRoom(stored)
 		saved.Name = ""
-		into.Rooms = append(into.Rooms, &adminpb.BackupRoom{Name: stored.GetRoom(), Saved: saved})
+		into.Rooms = append(into.Rooms, &adminpb.BackupRoom{Name: stored.GetRoom(), Saved: saved, SavedUs: stored.GetSaved().GetTimeline().GetSavedUs()})
 	}
 	if listed.GetSavedNext() == 0 {
 		return backupPage{shard: page.shard, inLogs: true}, err

@@ -93,7 +93,7 @@ func (r *restoration) restoreRooms(ctx context.Context, rooms []*adminpb.BackupR
 			r.failForGood(name, errNeverStored)
 		default:
 			if saved != nil {
-				offered = append(offered, r.offerOf(name, saved))
+				offered = append(offered, r.offerOf(backup))
 			}
 			r.restoreRemovals(ctx, backup)
 		}
@@ -111,12 +111,16 @@ func (r *restoration) restoreRooms(ctx context.Context, rooms []*adminpb.BackupR
 	}
 }
 
-func (r *restoration) offerOf(name string, saved *adminpb.SavedRoom) *clusterpb.SavedRoom {
+func (r *restoration) offerOf(backup *adminpb.BackupRoom) *clusterpb.SavedRoom {
+	name, saved := backup.GetName(), backup.GetSaved()
 	expires := time.UnixMicro(r.basis.GetTakenUs()).Add(roomlog.SavedFor) // It was in use.
 	if saved.GetExpires() != nil {
 		expires = saved.GetExpires().AsTime()
 	}
 	settings := &logpb.Saved{Metadata: saved.GetMetadata(), Policy: saved.GetPolicy(), ExpectedSize: saved.GetExpectedSize()}
+	if backup.GetSavedUs() != 0 && r.keepsDates(name) {
+		settings.Timeline = &logpb.Timeline{SavedUs: backup.GetSavedUs()}
+	}
 	return &clusterpb.SavedRoom{Room: name, Saved: settings, ExpiresUs: expires.UnixMicro()}
 }
 
@@ -139,9 +143,14 @@ func (r *restoration) restoreRemovals(ctx context.Context, backup *adminpb.Backu
 	}
 }
 
+// keepsDates is false while a shard that may have a room is at version 6.
+func (r *restoration) keepsDates(name string) bool {
+	return !slices.ContainsFunc(r.Store.Chain(name), func(shard int) bool { return r.Store.Version(shard) < version.RestoreDates })
+}
+
 // askOwner has a room's owner decide, in the background.
 func (r *restoration) askOwner(ctx context.Context, name string, m *clusterpb.RestoreLog, note func(string, clusterpb.RestoreRooms_Outcome)) {
-	if slices.ContainsFunc(r.Store.Chain(name), func(shard int) bool { return r.Store.Version(shard) < version.RestoreDates }) {
+	if !r.keepsDates(name) {
 		m.TakenUs = r.basis.GetTakenUs()
 	}
 	r.owners.Go(func() error {

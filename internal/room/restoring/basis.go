@@ -1,6 +1,7 @@
 package restoring
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -10,7 +11,7 @@ import (
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
-// Window is for how long after the start of an era a restore is expected, and for how long a deletion in that time is remembered.
+// Window is for how long after the start of an era, or of a generation, a restore is expected, and for how long a deletion in that time is remembered.
 const Window = 7 * 24 * time.Hour
 
 // InWindow reports whether an era is that young at a time on its shard's clock.
@@ -21,7 +22,9 @@ func InWindow(era uint32, nowUs int64) bool {
 // MayCome reports whether a restore is to be expected, by each shard's last heartbeat. That of a shard which cannot be reached is nil.
 // All shards must then remember deletions, since a lost shard's names may have passed to another.
 func MayCome(shards []*clusterpb.LeaderHeartbeat) bool {
-	return slices.ContainsFunc(shards, func(s *clusterpb.LeaderHeartbeat) bool { return s == nil || InWindow(s.GetEra(), s.GetTimeUs()) })
+	return slices.ContainsFunc(shards, func(s *clusterpb.LeaderHeartbeat) bool {
+		return s == nil || InWindow(max(s.GetEra(), s.GetGeneration()), s.GetTimeUs())
+	})
 }
 
 // Basis says what has become of a backup's shard, by heartbeats as for MayCome. It returns nil if they do not tell.
@@ -29,7 +32,13 @@ func Basis(source *adminpb.BackupSource, shards []*clusterpb.LeaderHeartbeat, mi
 	basis := &clusterpb.RestoreBasis{TakenUs: source.GetTaken().AsTime().UnixMicro(), Missing: missing}
 	heirs := shards // A shard that is no longer in the cluster has left its rooms to all.
 	if i := slices.IndexFunc(shards, func(s *clusterpb.LeaderHeartbeat) bool { return s != nil && s.GetStore() == source.GetStore() }); i >= 0 {
-		if shards[i].GetEra() == source.GetEra() {
+		switch own := shards[i]; {
+		case own.GetEra() == source.GetEra():
+			basis.LostUs = firstRestartAfter(basis.GetTakenUs(), shards)
+			return basis
+		// An earlier era is back on old disks. One that a slow clock has just founded has no later generation.
+		case own.GetEra() < source.GetEra() && own.GetGeneration() > own.GetEra():
+			basis.LostUs = basis.GetTakenUs()
 			return basis
 		}
 		heirs = shards[i : i+1]
@@ -47,4 +56,17 @@ func Basis(source *adminpb.BackupSource, shards []*clusterpb.LeaderHeartbeat, mi
 		basis.Emptied = basis.GetEmptied() && heir.GetFounded() && InWindow(heir.GetEra(), heir.GetTimeUs())
 	}
 	return basis
+}
+
+// firstRestartAfter returns the first time after a backup at which some shard is known to have begun an era or a generation, or 0.
+// Its nodes do that whenever they start together, and may then have had old disks. A restore for that shard reaches all the others too.
+func firstRestartAfter(takenUs int64, shards []*clusterpb.LeaderHeartbeat) (firstUs int64) {
+	for _, s := range shards {
+		for _, began := range []uint32{s.GetEra(), s.GetGeneration()} {
+			if us := epochs.StartOfEra(began).UnixMicro(); began != 0 && us > takenUs {
+				firstUs = min(cmp.Or(firstUs, us), us)
+			}
+		}
+	}
+	return firstUs
 }

@@ -4,6 +4,7 @@
 package restoring
 
 import (
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -13,7 +14,7 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// commitLag allows for a change that a backup has just missed, as it had yet to commit.
+// commitLag allows for a change that a backup has just missed, as it had yet to commit. Settings that have their own date need none.
 const commitLag = time.Second
 
 // Live is what the cluster has of a room's saved settings.
@@ -37,30 +38,44 @@ const (
 	Take Verdict = iota
 	// Same means that the cluster has those settings.
 	Same
+	// Redate means the same, but that the backup has them with a later date, which the live record takes.
+	Redate
 	// Keep means that the live record is the later.
 	Keep
 	// LeaveOut means that the room may have been deleted since the backup, and the operator has not asked for such rooms.
 	LeaveOut
 )
 
-// Settings compares a backup's saved settings with the live ones.
+// Settings compares a backup's saved settings with the live ones. The backup's timeline has their date, if that is known.
 func Settings(basis *clusterpb.RestoreBasis, backup *logpb.Saved, live Live) Verdict {
 	if live.Saved == nil {
 		return unsaved(basis, live)
 	}
+	isDated, dateUs := backup.GetTimeline().GetSavedUs() != 0, DateOf(basis, backup)
+	same := proto.Equal(live.Saved, &logpb.Saved{Metadata: backup.GetMetadata(), Policy: backup.GetPolicy(), ExpectedSize: backup.GetExpectedSize()})
+	liveIsLater := live.DateUs >= dateUs
+	if !live.Restored {
+		liveIsLater = liveIsLater || isSinceLoss(basis, live.DateUs) || !isDated && isLater(basis, live.DateUs)
+	}
 	switch {
-	case proto.Equal(live.Saved, backup):
+	case same && isDated && !liveIsLater:
+		return Redate
+	case same:
 		return Same
-	case live.Restored && live.DateUs >= basis.GetTakenUs(), !live.Restored && isLater(basis, live.DateUs): //mutant:restore-spares-newer
+	case liveIsLater: //mutant:restore-spares-newer
 		return Keep
 	}
 	return Take
 }
 
+// DateOf returns that of a backup's settings. None is after the backup itself, whichever clock it came from.
+func DateOf(basis *clusterpb.RestoreBasis, backup *logpb.Saved) (us int64) {
+	return min(cmp.Or(backup.GetTimeline().GetSavedUs(), basis.GetTakenUs()), basis.GetTakenUs())
+}
+
 func unsaved(basis *clusterpb.RestoreBasis, live Live) Verdict {
-	deletedSinceLoss := basis.GetLostUs() != 0 && live.DateUs >= basis.GetLostUs()
 	switch {
-	case deletedSinceLoss: //mutant:restore-spares-deleted
+	case isSinceLoss(basis, live.DateUs): //mutant:restore-spares-deleted
 		return Keep
 	case basis.GetMissing():
 		return Take
@@ -72,8 +87,11 @@ func unsaved(basis *clusterpb.RestoreBasis, live Live) Verdict {
 
 // isLater reports whether a caller's change outranks the backup. One from after the loss always does, since the shard's clock may be new.
 func isLater(basis *clusterpb.RestoreBasis, dateUs int64) bool {
-	sinceLoss := basis.GetLostUs() != 0 && dateUs >= basis.GetLostUs()
-	return sinceLoss || dateUs != 0 && dateUs >= basis.GetTakenUs()-commitLag.Microseconds()
+	return isSinceLoss(basis, dateUs) || dateUs != 0 && dateUs >= basis.GetTakenUs()-commitLag.Microseconds()
+}
+
+func isSinceLoss(basis *clusterpb.RestoreBasis, dateUs int64) bool {
+	return basis.GetLostUs() != 0 && dateUs >= basis.GetLostUs()
 }
 
 // Policy returns that of a running meeting whose room takes a backup's settings. Somebody last set it at setUs, which may be 0.

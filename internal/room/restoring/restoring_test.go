@@ -54,19 +54,28 @@ func TestWhatHasBecomeOfABackupsShard(t *testing.T) {
 	shard := func(store uint64, era, age uint32, founded bool) *clusterpb.LeaderHeartbeat {
 		return &clusterpb.LeaderHeartbeat{Store: store, Era: era, TimeUs: at(era + age), Founded: founded}
 	}
+	compared := func(s *clusterpb.LeaderHeartbeat, at uint32) *clusterpb.LeaderHeartbeat {
+		s.Generation = at
+		return s
+	}
 	type shards = []*clusterpb.LeaderHeartbeat
 	for name, c := range map[string]struct {
 		shards           shards
 		lostUs           int64
 		emptied, mayCome bool
 	}{
-		"nothing, in its first week": {shards{shard(1, 10, 100, true)}, 0, false, true},
-		"nothing, later":             {shards{shard(1, 10, week, true), shard(2, 20, week, true)}, 0, false, false},
-		"founded again":              {shards{shard(2, 20, week, true), shard(1, 200, 5, true)}, at(200), true, true},
-		"founded again long ago":     {shards{shard(1, 200, week, true)}, at(200), false, false},
-		"another era on old disks":   {shards{shard(1, 200, 5, false)}, at(100), false, true},
-		"a new cluster":              {shards{shard(2, 210, 5, true), shard(3, 200, 5, true)}, at(200), true, true},
-		"another shard is down":      {shards{shard(1, 10, week, true), nil}, 0, false, true},
+		"nothing, in its first week":    {shards{shard(1, 10, 100, true)}, 0, false, true},
+		"nothing, later":                {shards{shard(1, 10, week, true), shard(2, 20, week, true)}, 0, false, false},
+		"founded again":                 {shards{shard(2, 20, week, true), shard(1, 200, 5, true)}, at(200), true, true},
+		"founded again long ago":        {shards{shard(1, 200, week, true)}, at(200), false, false},
+		"another era on old disks":      {shards{shard(1, 200, 5, false)}, at(100), false, true},
+		"a new cluster":                 {shards{shard(2, 210, 5, true), shard(3, 200, 5, true)}, at(200), true, true},
+		"old disks that just started":   {shards{compared(shard(1, 10, 2*week, true), 2*week)}, at(2 * week), false, true},
+		"disks of an earlier era":       {shards{compared(shard(1, 5, 200, true), 200)}, at(100), false, true},
+		"founded again by a slow clock": {shards{shard(1, 5, 5, true)}, at(5), true, true},
+		"a power cut before the backup": {shards{compared(shard(1, 10, 2*week, true), 50)}, 0, false, false},
+		"another shard was lost":        {shards{shard(1, 10, week, true), shard(2, 300, 5, false)}, at(300), false, true},
+		"another shard is down":         {shards{shard(1, 10, week, true), nil}, 0, false, true},
 	} {
 		basis := Basis(source, c.shards, false)
 		if basis.TakenUs != at(100) || basis.LostUs != c.lostUs || basis.Emptied != c.emptied || MayCome(c.shards) != c.mayCome {
@@ -75,5 +84,27 @@ func TestWhatHasBecomeOfABackupsShard(t *testing.T) {
 	}
 	if basis := Basis(source, shards{nil, shard(2, 200, 5, true)}, false); basis != nil {
 		t.Errorf("a shard that is down passes for {%v}", basis)
+	}
+}
+
+func TestADatedRoomIsComparedByItsOwnDate(t *testing.T) {
+	basis := &clusterpb.RestoreBasis{TakenUs: at(100)}
+	open, locked := &logpb.Saved{Metadata: "open"}, &logpb.Saved{Metadata: "locked"}
+	for name, c := range map[string]struct {
+		setUs int64
+		live  Live
+		want  Verdict
+	}{
+		"a lock that took 5 s to commit":    {at(50), Live{Saved: locked, DateUs: at(95)}, Keep},
+		"an old disk":                       {at(99), Live{Saved: locked, DateUs: at(99) - 1}, Take},
+		"a date from a faster clock":        {at(900), Live{Saved: locked, DateUs: at(101)}, Keep},
+		"the same settings, set earlier":    {at(50), Live{Saved: open, DateUs: at(20)}, Redate},
+		"the same settings, and their date": {at(50), Live{Saved: open, DateUs: at(50)}, Same},
+	} {
+		backup := proto.CloneOf(open)
+		backup.Timeline = &logpb.Timeline{SavedUs: c.setUs}
+		if got := Settings(basis, backup, c.live); got != c.want {
+			t.Errorf("against %s the verdict is %d", name, got)
+		}
 	}
 }

@@ -23,10 +23,6 @@ func (t *Term) restore(c *call, m *clusterpb.RestoreRooms) {
 		return
 	}
 	basis := t.basisOf(m)
-	var dated *logpb.Timeline
-	if t.pendingBatch.Header.Version() >= version.RestoreDates {
-		dated = &logpb.Timeline{SavedUs: basis.GetTakenUs(), Restored: true}
-	}
 	var restored []roomlog.SavedRoom
 	c.outcomes = make([]clusterpb.RestoreRooms_Outcome, len(m.GetRooms()))
 	unnamedUs := t.pendingBatch.DeletedUs(roomlog.Unnamed)
@@ -42,15 +38,23 @@ func (t *Term) restore(c *call, m *clusterpb.RestoreRooms) {
 			c.failure, c.clearance = asked.failure, asked.clearance
 		}
 		if c.outcomes[i] == clusterpb.RestoreRooms_OUTCOME_SAVED {
-			room.Saved.Timeline = dated
-			expires := uint64(time.UnixMicro(room.GetExpiresUs()).Unix())
-			restored = append(restored, roomlog.SavedRoom{Name: []byte(room.GetRoom()), Expires: expires, Settings: mustMarshal(room.GetSaved())})
+			restored = append(restored, t.asRestored(basis, room))
 		}
 	}
 	if c.clearance != nil {
 		c.clearance.RefusedAgoUs = 0 // It is about one of the names only.
 	}
 	t.pendingBatch.SaveAll(restored)
+}
+
+func (t *Term) asRestored(basis *clusterpb.RestoreBasis, room *clusterpb.SavedRoom) roomlog.SavedRoom {
+	saved, dated := room.GetSaved(), &logpb.Timeline{SavedUs: restoring.DateOf(basis, room.GetSaved()), Restored: true}
+	saved.Timeline = nil
+	if t.pendingBatch.Header.Version() >= version.RestoreDates {
+		saved.Timeline = dated
+	}
+	expires := uint64(time.UnixMicro(room.GetExpiresUs()).Unix())
+	return roomlog.SavedRoom{Name: []byte(room.GetRoom()), Expires: expires, Settings: mustMarshal(saved)}
 }
 
 // basisOf makes up the basis that a gateway of version 6 does not send.

@@ -170,3 +170,11 @@ func billAfterOutage(t *testing.T, newTerm bool) {
 		t.Errorf("10 s at 1,000 bytes a second, and an outage, are billed as %d", got)
 	}
 }
+
+func TestSettingsAreKeptWithTheirDateWhileTheirRoomHasALog(t *testing.T) {
+	s := newService(t)
+	s.term.save("r", &logpb.Saving{Saved: &logpb.Saved{Metadata: "m"}, DateUs: 7})
+	if got := s.term.savedNow("r"); got.GetTimeline().GetSavedUs() != 7 || got.GetMetadata() != "m" {
+		t.Errorf("a backup would get {%v}", got)
+	}
+}

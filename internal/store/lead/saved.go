@@ -17,6 +17,10 @@ const listedSize, listedPages = 64 << 10, roomlog.Pages / 8
 func (t *Term) save(room string, saving *logpb.Saving) {
 	switch {
 	case saving == nil:
+	case saving.GetDateUs() != 0:
+		dated := proto.CloneOf(saving.GetSaved())
+		dated.Timeline = &logpb.Timeline{SavedUs: saving.GetDateUs()}
+		t.pendingBatch.Save(room, mustMarshal(dated))
 	case saving.GetSaved() != nil:
 		t.pendingBatch.Save(room, mustMarshal(saving.GetSaved()))
 	default:

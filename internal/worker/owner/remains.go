@@ -55,7 +55,7 @@ func remainsOf(name string, r *replica.Replica, state *logpb.State) *clusterpb.T
 			First: r.First() + uint64(skipped), Records: records[skipped:],
 		},
 		Participants: uint32(r.State().Size()), Version: r.State().Version(), Ended: r.State().Ended(),
-		ExpectedSize: state.GetExpectedSize(), Saved: r.State().Saved(),
+		ExpectedSize: state.GetExpectedSize(), Saved: r.State().DatedSaved(),
 	})
 }
 

@@ -1,0 +1,13 @@
+# 4503. A restore undid a lock whose commit was slow
+
+**Found by** a model that tried to break [the restore by dates](../restore-by-dates.md). The last release had the same allowance.
+
+**Showed as** 12 of 12 rooms being open again after a plain restore to a healthy cluster. Their locks had waited 1.3 s for the store, while the backup ran.
+
+**Cause.** A change is dated when its owner decides it, and was compared with the time of the backup, less one second. Nothing bounds a commit by that.
+
+**Fix.** The store keeps each change's date with the settings, and a backup copies it. Two dates from one log are then compared, and no delay matters. A longer allowance would have kept more of an old disk's settings instead. Files of version 6 have no such dates, and keep the old rule.
+
+**Tests.** `TestADatedRoomIsComparedByItsOwnDate` in `room/restoring` failed before. `TestSettingsAreKeptWithTheirDateWhileTheirRoomHasALog` in `store/lead` has the store's part.
+
+**Cost.** About 11 bytes for each change of saved settings, and for each room in a backup.
