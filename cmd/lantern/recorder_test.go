@@ -41,10 +41,10 @@ func TestAnUpgradeIsNotFinishedWhileARecorderOfTheLastReleaseRuns(t *testing.T) 
 		return strings.HasSuffix(strings.TrimSpace(output), "first upgrade or stop recorder rec1")
 	})
 	install(cluster.Recorder, this)
-	d.eventually("the upgrade is finished", func() bool {
-		_, err := lantern("upgrade", "finish")
-		return err == nil
-	})
+	d.must(d.cluster.Processes(cluster.Recorder)[0].Ready(t.Context()))
+	if output, err := lantern("upgrade", "finish"); err != nil {
+		t.Fatalf("once the recorder is upgraded and ready: %s", output)
+	}
 
 	install(cluster.Recorder, released)
 	d.eventually("an older recorder is refused", func() bool {

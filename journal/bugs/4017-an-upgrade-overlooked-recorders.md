@@ -10,6 +10,8 @@
 
 A field in the report was the other way, but an idle recorder sends no report, and an older gateway refuses unknown fields.
 
+**What failed.** At first a recorder that had been upgraded still counted for those 5 s, so a finish right after its restart was refused. The test repeated the command, and hid that. An upgraded recorder's first call now clears its name, and the test tries once.
+
 **Test.** `TestAnUpgradeIsNotFinishedWhileARecorderOfTheLastReleaseRuns` in `cmd/lantern` runs the released recorder, and failed before.
 
-**Cost.** During an upgrade, one small message to the store for each call of an older recorder. A new leader of the first shard learns of it only at its next call, within a second. An upgrade that is finished in that second refuses the recorder instead of naming it.
+**Cost.** During an upgrade, one small message to the store for each call of a recorder. A new leader of the first shard learns of it only at its next call, within a second. An upgrade that is finished in that second refuses the recorder instead of naming it.

@@ -3886,6 +3886,8 @@ type Inspect struct {
 	WithEnded bool `protobuf:"varint,700,opt,name=with_ended,json=withEnded,proto3" json:"with_ended,omitempty"`
 	// Asks for nothing, and names a recorder of an older build that has just called the gateway.
 	OlderRecorder string `protobuf:"bytes,820,opt,name=older_recorder,json=olderRecorder,proto3" json:"older_recorder,omitempty"`
+	// With older_recorder: the one that has called under that name has this build.
+	Upgraded      bool `protobuf:"varint,821,opt,name=upgraded,proto3" json:"upgraded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3960,6 +3962,13 @@ func (x *Inspect) GetOlderRecorder() string {
 		return x.OlderRecorder
 	}
 	return ""
+}
+
+func (x *Inspect) GetUpgraded() bool {
+	if x != nil {
+		return x.Upgraded
+	}
+	return false
 }
 
 // RestoreRooms offers some saved rooms of a backup, whose names have one chain of shards.
@@ -5462,7 +5471,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12#\n" +
 	"\rwith_snapshot\x18\x03 \x01(\bR\fwithSnapshot\x12'\n" +
-	"\x0fwithout_history\x18\x04 \x01(\bR\x0ewithoutHistory\"\x89\x02\n" +
+	"\x0fwithout_history\x18\x04 \x01(\bR\x0ewithoutHistory\"\xa6\x02\n" +
 	"\aInspect\x12\x1d\n" +
 	"\n" +
 	"with_rooms\x18\x01 \x01(\bR\twithRooms\x12\"\n" +
@@ -5472,7 +5481,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x0eagent_searches\x18\xa1\x01 \x03(\v2\x1d.lantern.cluster.AgentVacancyR\ragentSearches\x12\x1e\n" +
 	"\n" +
 	"with_ended\x18\xbc\x05 \x01(\bR\twithEnded\x12&\n" +
-	"\x0eolder_recorder\x18\xb4\x06 \x01(\tR\rolderRecorderB\r\n" +
+	"\x0eolder_recorder\x18\xb4\x06 \x01(\tR\rolderRecorder\x12\x1b\n" +
+	"\bupgraded\x18\xb5\x06 \x01(\bR\bupgradedB\r\n" +
 	"\v_saved_from\"\xde\x02\n" +
 	"\fRestoreRooms\x120\n" +
 	"\x05rooms\x18\x01 \x03(\v2\x1a.lantern.cluster.SavedRoomR\x05rooms\x12\x19\n" +

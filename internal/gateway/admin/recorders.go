@@ -26,15 +26,16 @@ const vacancyTimeout = time.Second
 const RecorderTitle = "recorder "
 
 // checkRecorder refuses a recorder that is older than the cluster's version, since it would overlook what is new in its assignments.
-// While an upgrade is unfinished it names such a recorder to the first shard, which recorders have no link to.
+// While an upgrade is unfinished it tells each recorder's build to the first shard, which recorders have no link to.
 func (c *call) checkRecorder() error {
 	name, build := c.claims.Identity, max(c.claims.Recorder, version.RecorderClaim-1)
 	switch committed := c.Store.Version(0); {
-	case !strings.HasPrefix(name, RecorderTitle), build >= version.Current:
+	case !strings.HasPrefix(name, RecorderTitle):
 	case build < committed:
 		return refusal(signalpb.Error_CODE_CONFLICT, "%s is too old for this cluster, which has version %d: replace its build with one as new as the store's", name, committed)
-	default:
-		c.Store.Send(0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Inspect{Inspect: &clusterpb.Inspect{OlderRecorder: name}}})
+	case committed < version.Current:
+		news := &clusterpb.Inspect{OlderRecorder: name, Upgraded: build >= version.Current}
+		c.Store.Send(0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Inspect{Inspect: news}})
 	}
 	return nil
 }

@@ -56,7 +56,7 @@ func (t *Term) describe() *clusterpb.Shard {
 // inspect answers an Inspect.
 func (t *Term) inspect(r *round, c call, reply *clusterpb.Reply, rooms func() []*clusterpb.RoomStatus) {
 	if name := c.request.GetInspect().GetOlderRecorder(); name != "" {
-		t.olderRecorders[name] = t.now // Its gateway waits for no answer.
+		t.noteRecorder(name, c.request.GetInspect().GetUpgraded()) // Its gateway waits for no answer.
 		return
 	}
 	if c.request.GetInspect().GetVacancies() {

@@ -13,6 +13,15 @@ import (
 // recorderSilence is how long after its last call a recorder stops holding up an upgrade.
 const recorderSilence = 5 * time.Second
 
+// noteRecorder takes a gateway's word. A recorder that has been upgraded in place stops counting at once.
+func (t *Term) noteRecorder(name string, upgraded bool) {
+	if upgraded {
+		delete(t.olderRecorders, name)
+	} else {
+		t.olderRecorders[name] = t.now
+	}
+}
+
 // olderServers adds the recorders to those that the leader knows by their links.
 func (t *Term) olderServers(described *clusterpb.Shard) []string {
 	maps.DeleteFunc(t.olderRecorders, func(_ string, heard time.Time) bool {
