@@ -113,8 +113,7 @@ func TestStoredMeetingsGiveTheAnswersThatTheyGave(t *testing.T) {
 
 // wasHandedBack reports that a log's snapshot came from an owner whose store had lost it. Unlike the records, that vouches for no keys.
 func wasHandedBack(log *logpb.Log) bool {
-	later := log.Records[log.SnapshotPosition+1-log.First:]
-	return len(later) > 0 && later[0].GetClaim().GetCause() == logpb.Claim_CAUSE_RELEASED
+	return decode(log.Snapshot, &logpb.State{}).Unvouched
 }
 
 func (m *moment) compare(t *testing.T, name, source string, log *logpb.Log) {

@@ -10,6 +10,7 @@
 **Fix.** To a drain a lender has no youth, and seems 0.3 fuller. The test waits up to two minutes for the room's return, and each test of cells gets four cores, since its 24 servers keep a core and a half busy.
 
 **Test.** The wait alone would hide the first cause, so `placement.TestADrainPrefersTheCellsOwnWorkerToAYoungerLender` plays that in virtual time. Without the fix it fails for pauses of 100 and 300 ms.
+A model that checked the change confirmed that the test of real processes is now easier by itself, and proposed to wait only after a stutter. We kept the plain wait, since a drain also rightly passes over a worker that has stuttered, and no metric shows that.
 
 **Cost.** A drain fills a cell's own workers up to 0.3 further before it uses a lender.
 
