@@ -20,3 +20,9 @@ A link whose delay rises in one step looks like a pause even then. So the record
 A browser's stall ([bug 2720](2720-sound-ahead-after-a-stall.md)) has the signs of a pause with timely pictures. The test has that case, and no stalled browser was run.
 
 **Cost.** Such sound reaches the encoder up to 300 ms later, within the second that it waits anyway. A pause of under 150 ms still shows only at the next report.
+
+**A mistake of the fix** (4544). A model that tested it delayed a microphone with no camera by 800 ms for a moment. That was taken for a pause, and she stayed 790 ms late for the rest of the recording.
+Frames that come sooner than they did before the supposed pause now take it back, by a tenth of their length each (`TestSoundGoesBackToItsOwnTimesOnceASlowLinkHasHealed`, which failed before).
+So such a step in delay still costs a false silence of its length. A track's file then keeps every frame, and a programme leaves out one in ten until she has caught up.
+
+A later run of the bot showed a race: her sender report came during the 200 ms, and made the delays seem unsteady. A leap in the times now ends the trial with what it has so far.

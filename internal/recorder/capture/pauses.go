@@ -15,11 +15,12 @@ import (
 const (
 	// A frame that is shortestPause later than the one before it may follow such a pause.
 	shortestPause = 150 * time.Millisecond
-	// It does if the frames of the next trialSpan, at least trialFrames of them, are all as late to within steadyWithin.
-	trialSpan, steadyWithin = 200 * time.Millisecond, 60 * time.Millisecond
-	trialFrames             = 3
+	// It does if the frames of the next trialSpan, which must hold leastEvidence of sound, are all as late to within steadyWithin.
+	trialSpan, leastEvidence, steadyWithin = 200 * time.Millisecond, 100 * time.Millisecond, 60 * time.Millisecond
 	// Times of capture that leap by leastCorrection have been corrected, or show a pause by themselves.
 	leastCorrection = 40 * time.Millisecond
+	// A pause that turns out to have been the link's delay is taken back by one part in catchUp of the sound that follows.
+	catchUp = 10
 )
 
 // dates hands frames on to a sink, with the pauses that their senders' clocks have left out.
@@ -51,6 +52,9 @@ func (d *dates) frame(track Track, f *client.Frame, now time.Time) {
 		d.voices[f.Track] = voice
 	}
 	voice.track = track
+	if voice.leapTo(f) > 0 { // What follows says nothing of the frames on trial.
+		d.release(voice)
+	}
 	if dated := *f; voice.add(&dated, now) {
 		d.sink.Frame(track, &dated)
 	}
@@ -91,7 +95,7 @@ type pauses struct {
 	// captured is the newest frame's own time, and delay how long after its corrected time it came.
 	captured time.Time
 	delay    time.Duration
-	// held are the frames on trial, with their delays, since heldAt. before is the delay of the frame before them.
+	// held are the frames on trial, with their delays, since heldAt. before is the delay of the last frame that needed no shift.
 	held   []*client.Frame
 	delays []time.Duration
 	heldAt time.Time
@@ -101,17 +105,21 @@ type pauses struct {
 // add corrects a frame's time of capture, and reports whether it can go on. Otherwise a copy is kept for release.
 func (p *pauses) add(f *client.Frame, now time.Time) bool {
 	step, first := f.Captured.Sub(p.captured), p.captured.IsZero()
+	p.shift = max(p.shift-p.leapTo(f), 0)
 	if step > 0 {
 		p.captured = f.Captured
 	}
-	if leap := step - codec.OpusDuration(f.Data); leap >= leastCorrection {
-		p.shift = max(p.shift-leap, 0)
+	if early := p.before - now.Sub(f.Captured.Add(p.shift)); early > 0 && step > 0 {
+		p.shift -= min(early, step/catchUp, p.shift)
 	}
 	f.Captured = f.Captured.Add(p.shift)
 	delay := now.Sub(f.Captured)
 	if step > 0 {
 		if !first && p.held == nil && delay-p.delay >= shortestPause {
-			p.held, p.delays, p.heldAt, p.before = []*client.Frame{}, nil, now, p.delay
+			p.held, p.delays, p.heldAt = []*client.Frame{}, nil, now
+			if p.shift == 0 {
+				p.before = p.delay
+			}
 		}
 		p.delay = delay
 	}
@@ -124,12 +132,20 @@ func (p *pauses) add(f *client.Frame, now time.Time) bool {
 	return false
 }
 
+// leapTo returns by how much the times of capture leap at a frame, or 0 if that is under leastCorrection.
+func (p *pauses) leapTo(f *client.Frame) time.Duration {
+	if leap := f.Captured.Sub(p.captured) - codec.OpusDuration(f.Data); leap >= leastCorrection {
+		return leap
+	}
+	return 0
+}
+
 // release ends any trial, and returns its frames. videoDelay is that of the sender's newest picture, or 0.
 // If her pictures are late too then her link is, and the sound must stay in step with them.
 func (p *pauses) release(videoDelay time.Duration) []*client.Frame {
 	held := p.held
 	p.held = nil
-	if len(held) < trialFrames {
+	if len(held) == 0 || held[len(held)-1].Captured.Sub(held[0].Captured) < leastEvidence {
 		return held
 	}
 	least := slices.Min(p.delays)

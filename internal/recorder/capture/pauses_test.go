@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -36,6 +37,7 @@ func TestSoundIsDatedByItsArrivalOnlyAfterAPauseThatItsClockHasLeftOut(t *testin
 	}{
 		"a pause":                       {delay: steady, reported: frames, pause: late},
 		"a pause that a report shows":   {delay: steady, reported: 75, pause: late},
+		"a pause with a prompt report":  {delay: steady, reported: 58, pause: late},
 		"a stall, with timely pictures": {delay: steady, reported: frames, films: true, pause: late},
 		"a link that has become slow":   {delay: steady, reported: frames, films: true, videoDelay: late},
 		"a burst":                       {delay: func(since time.Duration) time.Duration { return max(late-since, 0) }, reported: frames},
@@ -71,5 +73,25 @@ func TestSoundIsDatedByItsArrivalOnlyAfterAPauseThatItsClockHasLeftOut(t *testin
 				t.Errorf("%s: frame %d follows after %v, want %v", name, n, step, want)
 			}
 		}
+	}
+}
+
+func TestSoundGoesBackToItsOwnTimesOnceASlowLinkHasHealed(t *testing.T) {
+	const frames, length, late = 750, 20 * ms, 800 * ms
+	var got diary
+	d, start, track := newDates(&got), time.Unix(1e9, 0), Track{Track: &signalpb.Track{Id: 7}}
+	var captured, now time.Time
+	for n := range frames {
+		captured = start.Add(time.Duration(n) * length)
+		if n >= 50 && n < 125 {
+			now = captured.Add(late)
+		} else if captured.After(now) {
+			now = captured
+		}
+		d.frame(track, &client.Frame{Origin: client.Origin{Track: 7}, Captured: captured, Data: []byte{0xf8, 0}}, now)
+		d.tick(map[uint32]Track{7: track}, now)
+	}
+	if off := got[frames-1].Sub(captured); off != 0 || !slices.IsSortedFunc(got, time.Time.Compare) {
+		t.Errorf("the last frame is %v late, or the times go back", off)
 	}
 }
