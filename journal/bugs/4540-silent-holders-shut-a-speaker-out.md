@@ -1,4 +1,4 @@
-# 4540 and 4542. Slots that waited for their talkers shut a lone speaker out
+# 4540, 4542 and 4545. Slots that waited for their talkers shut a lone speaker out
 
 **Found by** a model that tested the fixes of [bug 4090](4090-the-start-of-every-phrase-was-lost.md) and [bug 4301](4301-a-murmur-took-the-speakers-slot-at-a-crash.md), which had caused these. Neither was released.
 
@@ -10,4 +10,7 @@
 
 **Tests.** `speaker.TestThreeWhoHaveFallenSilentShutNobodyOut` and `TestAReservedSlotIsKeptOnlyFromAMurmurAmongOthers` failed before. The test of 4090 lost its case of three softer voices, who may now take a pausing speaker's slot, as in 614bbe3f.
 
-**Cost.** If a murmur with no slot is the very first to reach a successor, it takes a reserved one. Should that be the speaker's, she takes it back with her first packet, and loses what she had sent to the failed worker.
+That alone brought part of 4301 back (4545), at 4 to 6 crashes of 6: the murmur with no slot was often the first to reach the successor, and so seemed alone.
+So a slot is also closed to a lone murmur if the log shows that its talker had been sending for a second without a pause. She is then only a round trip away.
+
+**Cost.** A talker who had only just begun has no such claim. If a murmur uses her slot, she takes it back with her first packet, and loses what she had sent to the failed worker.

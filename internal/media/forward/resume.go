@@ -153,6 +153,16 @@ func (m *Member) reserveTalkers(now time.Duration) {
 			m.room.speakers.Reserve(place, t.info.Id, now)
 		}
 	}
+	for place, id := range m.room.speakers.Selected() {
+		if t := m.room.tracks[id]; t != nil && t.layers[0].in.wasSteady() {
+			m.room.speakers.Expect(place)
+		}
+	}
+}
+
+// wasSteady reports that a stream of sound, which may be nil, ran without a pause until a crash. One that pauses is logged at nearly every checkpoint.
+func (in *inbound) wasSteady() bool {
+	return in != nil && in.layer != nil && in.opening.duration != 0 && in.layer.track.room.started-in.logged.at > inboundSilence
 }
 
 // needsKeyframe reports, just after a crash, that a video slot cannot be trusted to resume.

@@ -50,6 +50,8 @@ type Selector struct {
 	// reserved has the tracks that are yet to come back to their slots, which were reserved at reservedAt.
 	reserved   [TalkerSlots]uint32
 	reservedAt time.Duration
+	// imminent says that a slot's reserved track was sending without a pause, and so is at most a round trip away.
+	imminent [TalkerSlots]bool
 }
 
 type talkerSlot struct {
@@ -189,9 +191,10 @@ func (s *Selector) holdsTheRest(sender uint32, place int) bool {
 // quietest returns the slot that a newcomer of some loudness may contend for. If there is none, its loudness is above any.
 func (s *Selector) quietest(newcomer int, now time.Duration) (place, loudness int) {
 	// A murmur that is not alone is most likely no speech, so it must leave the slots of those who are about to go on.
-	background := newcomer < murmur && s.holdsSound(now)
+	inCompany := newcomer < murmur && s.holdsSound(now)
 	loudness = silence + 1
 	for i := range s.talkerSlots {
+		background := inCompany || newcomer < murmur && s.imminent[i] && s.reserved[i] != 0
 		if l := s.talkerSlots[i].loudness(now); l < loudness && (!background || !s.awaits(i, newcomer, now)) {
 			place, loudness = i, l
 		}
@@ -292,6 +295,9 @@ func (s *Selector) Reserve(place int, track uint32, now time.Duration) {
 		s.reserved[place], s.reservedAt = track, now
 	}
 }
+
+// Expect says that the track for which a slot is reserved was sending without a pause. Not even a lone murmur may then use that.
+func (s *Selector) Expect(place int) { s.imminent[place] = true }
 
 // reclaim ends a track's reservation at its first packet. If it is speaking, it gets its slot back from anybody who could not have replaced it.
 func (s *Selector) reclaim(track uint32, loudness int, now time.Duration) {

@@ -161,8 +161,9 @@ func TestAReservedSlotIsKeptOnlyFromAMurmurAmongOthers(t *testing.T) {
 	for place := range TalkerSlots {
 		s.Reserve(place, uint32(place+1), start)
 	}
-	if _, taken := s.hear(9, 44, start+20*ms); !taken {
-		t.Error("a soft voice that comes before anybody else is not heard")
+	s.Expect(0)
+	if place, taken := s.hear(9, 44, start+20*ms); !taken || place == 0 {
+		t.Errorf("a soft voice that comes before anybody else gets slot %d: %v", place, taken)
 	}
 }
 
