@@ -7,6 +7,7 @@
 **Cause.** The owner dated a hole by when it took the report, and it takes none in an outage. It dated a recorder's silence by a clock that stands still then. And it listed nothing once the stream was `finishing`.
 
 **Fix.** A report says when its recorder stopped capturing. A silence is dated on the room's clock. Either opens a hole if it began before the stop.
+If the worker was lost with the recorder, the hole begins where the claim says that the worker was last heard, or the outage began. It may then be listed as longer than it was.
 
 **Tests.** `recording.TestAStreamListsEachTimeThatItWasOut` now has a late report, and `TestAStreamThatIsStoppedBeforeItsRecorderIsMissedHasAHole` the stop.
 

@@ -88,7 +88,7 @@ func (r *recorders) tick(now time.Duration) {
 		}
 		r.tickWithin(holderTick)
 		if each.Holder != 0 {
-			r.signs[each.Holder] = cmp.Or(before[each.Holder], &recorderSigns{signsOfLife: signsOfLife{heard: r.awake}, reported: r.awake, reportedAt: now})
+			r.signs[each.Holder] = cmp.Or(before[each.Holder], &recorderSigns{signsOfLife: signsOfLife{heard: r.awake}, reported: r.awake, reportedAt: lastKnownAlive(each, r.claim)})
 		}
 		if entry := cmp.Or(r.judge(each, now), recording.Overdue(each, now)); entry != nil {
 			r.propose(entry)
@@ -99,6 +99,12 @@ func (r *recorders) tick(now time.Duration) {
 		r.toStore(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Vacancy{Vacancy: r.name}})
 	}
 	r.lastTick = r.awake
+}
+
+// lastKnownAlive returns when a recording's holder last gave a sign, if this owner has had none. Its predecessor had watched it for as long as it had the store.
+func lastKnownAlive(held *logpb.Recording, claim *logpb.Claim) time.Duration {
+	watchedUntil := claim.GetTimeUs() - int64(max(claim.GetSilenceUs(), claim.GetOutageUs()))
+	return time.Duration(max(held.ChangedUs, watchedUntil)) * time.Microsecond
 }
 
 // judge returns the entry that a recorder's conduct calls for, or nil.
