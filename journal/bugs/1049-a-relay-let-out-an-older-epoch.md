@@ -23,3 +23,6 @@ Lowering the limit for a stall would have been simpler, but each hiccup of 60 ms
 
 **Why what is left has no fix.** Take an owner and a relay that hear each other and their clients, and no other server. In one world the store is down, and P7 has them forward.
 In another a successor has been claimed. They receive the same datagrams in both, since a standard client says nothing of epochs, and so must act alike.
+
+**A way that was weighed and not built.** The Go client already shows a replaced owner its successor's proof. A page could carry that in the ufrag of a spare connection, to the old owner's address.
+Every page would then open one at every crash, to mend a partition in which an owner reaches its clients and no server at all. The marked test has clients that show no proof, as pages do.
