@@ -53,6 +53,9 @@ func (s *Server) join(r *http.Request, h *hello) (*call, error) {
 	if session := h.claims.Session; session.Participant != 0 {
 		join.Previous = &signalpb.PreviousStay{Life: session.MeetingID, Participant: session.Participant}
 	}
+	if h.claims.Session.Secret != nil && !h.showsNewestToken() {
+		h.claims.Session.Position = max(h.claims.Session.Position, s.sentThrough(r, h))
+	}
 	main, err := enter(claims, join)
 	for redirect(join, err) {
 		main, err = enter(claims, join)
@@ -89,6 +92,28 @@ func (s *Server) join(r *http.Request, h *hello) (*call, error) {
 	}
 	c.recap(c.self.GetId(), first.GetMissed())
 	return c, nil
+}
+
+// sentThrough asks the owner how far the packets of her last session have come, or returns 0. A successor may have sent some since her token.
+func (s *Server) sentThrough(r *http.Request, h *hello) uint64 {
+	connections := s.summaryIn(h).GetConnections()
+	if connections == nil {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), recallInterval)
+	defer cancel()
+	last, err := delegate.Resume(ctx, s.Opener(r), connections[len(connections)-1].Resume)
+	if err != nil {
+		return 0
+	}
+	defer last.Close()
+	last.Recall()
+	for m, err := last.Next(ctx); err == nil; m, err = last.Next(ctx) {
+		if m.GetRecalled() != nil {
+			return m.GetRecalled().GetSentThrough()
+		}
+	}
+	return 0
 }
 
 // restOfFeed returns an evicted session's events, from its eviction until a join replaced it.

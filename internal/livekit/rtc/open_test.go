@@ -51,3 +51,19 @@ func TestAPacketThatItsSDKRepeatsLateIsNotLost(t *testing.T) {
 		}
 	})
 }
+
+// The owner that knew her position has crashed with her gateway, and her SDK has forgotten its numbers in the outage.
+func TestNoPacketComesTwiceAfterAWholeMachineFailsInALongOutage(t *testing.T) {
+	knownbug.Expect(t, `the client has "xx"`)
+	b := benchOf(t, "js")
+	b.save()
+	claims := b.lastToken()
+	b.getsFromBob("x")
+	b.lastData.AcknowledgedThrough, b.lastData.SentThrough = 0, 0
+	next := b.crashesAfter(claims, []string{"x"}, 0)
+	next.clientSays(`sync{}`)
+	next.pass(5 * time.Second)
+	if got := b.client.payloads(); got != "x" {
+		t.Errorf("the client has %q", got)
+	}
+}

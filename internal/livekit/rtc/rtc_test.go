@@ -77,16 +77,16 @@ type plainSealer struct{}
 func (plainSealer) Seal(plain, _ []byte) []byte           { return plain }
 func (plainSealer) Open(sealed, _ []byte) ([]byte, error) { return sealed, nil }
 
-func serverAt(cluster uint32) *Server {
+func newTestServer() *Server {
 	s, _ := NewServer(Config{
-		Keys:    func() []token.Key { return []token.Key{{ID: "key", Secret: []byte("secret")}} },
-		Version: func(string) uint32 { return cluster }, Sealer: plainSealer{},
+		Keys:    func() []token.Key { return []token.Key{{ID: "key", Secret: []byte(strings.Repeat("s", 32))}} },
+		Version: func(string) uint32 { return version.Current }, Sealer: plainSealer{},
 		CutOff: func(string) bool { return false }, AllBlind: func() bool { return false },
 	})
 	return s
 }
 
-var testServer = serverAt(version.Current)
+var testServer = newTestServer()
 
 const benchRoster = `roster{position:10 participants{id:1 identity:"bob"} participants{id:3 identity:"ada" grants{publish:true subscribe:true}}
 	tracks{id:2 participant:1 source:SOURCE_CAMERA codec:CODEC_VP8 layers{}}}`

@@ -14,7 +14,6 @@ import (
 	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/livekit/access"
 	"github.com/lanternwork/lantern/internal/livekit/model"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -233,7 +232,7 @@ func TestACallOutlastsItsSocketWhileItsChannelsAnswer(t *testing.T) {
 func TestAGatewayThatIsCutOffTellsNobodyToJoinAgain(t *testing.T) {
 	for _, cutOff := range []bool{true, false} {
 		onBench(t, func(b *bench) {
-			b.server = serverAt(version.Current)
+			b.server = newTestServer()
 			b.server.CutOff = func(string) bool { return cutOff }
 			evicted, sock := session.Failure(signalpb.Error_CODE_RESUME, "use another"), newSocket()
 			b.server.turnAway(sock, b.hello, &delegate.RefusedError{Why: evicted})
@@ -251,7 +250,7 @@ func TestAGatewayThatIsCutOffTellsNobodyToJoinAgain(t *testing.T) {
 
 func TestSilentChannelsEndNoCallWhileNoGatewayReachesAWorker(t *testing.T) {
 	onBench(t, func(b *bench) {
-		b.server, b.client.deaf = serverAt(version.Current), true
+		b.server, b.client.deaf = newTestServer(), true
 		for _, blind := range []bool{true, false} {
 			b.server.AllBlind = func() bool { return blind }
 			for range 4 * deadTicks {
