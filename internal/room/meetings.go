@@ -47,6 +47,9 @@ func (s *State) enterEpoch(claim *logpb.Claim) {
 // An old disk has none, since its people may have left, and been summed up, after it was copied.
 func (s *State) LastSummaries() []*signalpb.Summary { return s.lastSummaries }
 
+// PutOut returns the members that a new era has interrupted, as the log had them. No snapshot has them, so no decision may depend on them.
+func (s *State) PutOut() []*logpb.Member { return s.putOut }
+
 // interrupt puts everybody out. This copy of the log may lack index ceilings that were used, so no key may be used again.
 func (s *State) interrupt() {
 	if s.Legacy() {
@@ -54,6 +57,7 @@ func (s *State) interrupt() {
 		return
 	}
 	members := s.Members()
+	s.putOut = append(s.putOut, members...)
 	s.ApplyNewEra(members)
 	for _, m := range members {
 		departed := s.Departure(m)
@@ -66,7 +70,7 @@ func (s *State) interrupt() {
 
 func (s *State) endMeeting(reason signalpb.End_Reason, nowUs int64) {
 	s.ApplyEnd(reason)
-	s.lastSummaries = nil
+	s.lastSummaries, s.putOut = nil, nil
 	if s.EndedForGood() {
 		s.boundary = boundary{s.position, nowUs}
 		s.ApplyFinalEnd()

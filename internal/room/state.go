@@ -61,6 +61,8 @@ type State struct {
 	timeline *logpb.Timeline
 	// lastSummaries are as in logpb.State.
 	lastSummaries []*signalpb.Summary
+	// putOut is what PutOut returns.
+	putOut []*logpb.Member
 	// measure is nil unless the state is an owner's.
 	measure func() Space
 	// decidedSize is the sum of joining.DecidedSize over the members.

@@ -245,7 +245,7 @@ func TestTheSummariesOfAHandBackThatBeganNoEraAreNotBilledLater(t *testing.T) {
 	})
 }
 
-// The room's standby has followed the counts, but only an owner hands a room back.
+// She has no media, so the room's standby has no reading to show that she was still there.
 func TestSessionsAreBilledIfEveryDiskIsLostWithTheirOwner(t *testing.T) {
 	knownbug.Expect(t, "the summaries")
 	atDesk(t, func(d *desk) {

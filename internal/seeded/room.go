@@ -175,6 +175,9 @@ func (r *Room) stuck() bool {
 
 // watch holds P6 and P7.
 func (r *Room) watch() {
+	if r.w.Rooms == nil { // A test has gone on to what the checkers do not know.
+		return
+	}
 	w := r.w
 	down := w.Store.term == nil
 	if !r.calm() && r.stuck() {

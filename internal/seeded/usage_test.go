@@ -2,6 +2,7 @@ package seeded
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -222,4 +223,56 @@ func TestTheLastReleaseBillsALogOfItsVersionAlike(t *testing.T) {
 	if passed := c.transport.passed.Downlink; added > passed || added < passed/2 {
 		t.Errorf("%d bytes have passed, and her tallies add up to %d", passed, added)
 	}
+}
+
+// One of three people has left, and been summed up, since the old disks were copied.
+func TestANewEraBillsByTheStandbysReadingsIfTheOwnerIsLost(t *testing.T) {
+	for _, disks := range []string{"whole", "old", "empty"} {
+		t.Run(disks, func(t *testing.T) {
+			t.Parallel()
+			w := New(1, room.Open(room.Version).GetOpened())
+			w.chatty, w.loss, w.Store.callsRoll, w.Store.trusting = false, 0, true, true
+			r, s := w.Rooms[0], w.Store
+			w.Run(20 * second)
+			old, leaver := slices.Clone(s.batches), r.Clients[0]
+			r.mayLeave = leaver.id
+			r.trouble(w.Now + time.Hour)
+			leaver.submit(&signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{}}})
+			w.Run(200 * ms)
+			w.Verdict(t)
+
+			// The checkers of rooms and clients know no eras.
+			w.Rooms = nil
+			for _, c := range r.Clients {
+				c.dead = true
+			}
+			r.Owner().Kill()
+			s.betweenLeaders(func() {
+				s.restore = func() {
+					s.batches, s.lineage = map[string][]simBatch{"whole": s.batches, "old": old}[disks], s.lineage+1
+				}
+			})
+			w.Run(5 * second)
+			var billed []uint32
+			for _, summary := range (&desk{w: w, room: r.name}).summariesOfEnds() {
+				billed = append(billed, summary.Participant)
+				i := slices.IndexFunc(r.Clients, func(c *Client) bool { return c.id == summary.Participant })
+				passed := r.Clients[i].transport.passed.Uplink
+				w.Require(math.Abs(float64(summary.Usage.UplinkBytes)/float64(passed)-1) < 0.01, "usage", "%d bytes have passed, and she is billed {%v}", passed, summary.Usage)
+			}
+			w.Verdict(t)
+			expect(t, "how many are billed", len(billed), 2)
+			expect(t, "she who left is billed again", slices.Contains(billed, leaver.id), false)
+		})
+	}
+}
+
+func (d *desk) summariesOfEnds() (all []*signalpb.Summary) {
+	log := d.log()
+	for i, record := range log.Records {
+		if entry := orPanic(room.EntryOf(log.First+uint64(i), record)); entry.Event.GetEnded() != nil {
+			all = append(all, entry.Summaries...)
+		}
+	}
+	return all
 }

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -157,11 +158,31 @@ func (m *meters) settle(p *person, now time.Duration) {
 		return
 	}
 	r := m.host.Readings.Latest(m.name, p.id)
-	ofThisMeeting := r.Reading != nil && r.Epoch >= uint64(m.state.MeetingID()) && r.Epoch < m.epoch
-	nextDue := r.Time + time.Duration(r.GetNextWithinMs())*time.Millisecond
-	recent := r.Time >= p.usage.loggedAt && nextDue.Microseconds() >= m.claim.LastRanUs //mutant:stale-reading
+	ofThisMeeting := r.IsCount() && r.Epoch >= uint64(m.state.MeetingID()) && r.Epoch < m.epoch
+	recent := r.Time >= p.usage.loggedAt && r.NextDue().Microseconds() >= m.claim.LastRanUs //mutant:stale-reading
 	if ofThisMeeting && recent {
 		p.usage.unsettled = false
-		p.usage.Correct(&logpb.Usage{Uplink: r.Uplink, Downlink: r.Downlink, Estimated: r.Estimated, FromMs: r.FromMs})
+		p.usage.Correct(r.Usage())
 	}
+}
+
+// end tells the standby, which may be nil, that some sessions have been summed up.
+func (m *meters) end(standby *logpb.Worker, ids ...uint32) {
+	if standby == nil || m.state.Version() < version.RunningTotals {
+		return
+	}
+	ended := &clusterpb.RoomReadings{Room: m.name, Epoch: m.epoch, TimeMs: m.clock().Milliseconds()}
+	for _, id := range ids {
+		ended.People = append(ended.People, &clusterpb.Reading{Participant: id})
+	}
+	m.host.Readings.Add(standby, ended)
+}
+
+// lastReading returns that of a member of a log which may be an old copy, if her session went on for as long as its owner was heard.
+func (m *meters) lastReading(member *logpb.Member) (_ readings.Reading, found bool) {
+	r := m.host.Readings.Latest(m.name, member.Participant.Id)
+	// A later meeting may have given her id to somebody else.
+	beganMs := cmp.Or(member.Tally.GetUsage().GetFromMs(), member.JoinedUs/1000)
+	sameSession := (time.Duration(r.GetFromMs()-beganMs) * time.Millisecond).Abs() < time.Second
+	return r, r.IsCount() && sameSession && r.NextDue() >= m.host.Readings.Newest(m.name)
 }

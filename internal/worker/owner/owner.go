@@ -204,6 +204,7 @@ func (o *Owner) apply(entry *logpb.Entry) {
 		o.audience.dismiss(p, "the participant has left the room", shortCatchUp)
 		p.peer.Disconnect()
 		delete(o.people, p.id)
+		o.meters.end(o.transports.standby, p.id)
 		o.regulars.left(leaver{kind.Left.Identity, p.id, o.awake})
 		for _, track := range p.tracks {
 			o.removeTrack(track)
@@ -244,7 +245,9 @@ func (o *Owner) apply(entry *logpb.Entry) {
 		}
 		o.playable.note(event.Actor)
 	case *signalpb.Event_Ended:
-		for _, id := range slices.Sorted(maps.Keys(o.people)) { // In order, so that a seed replays.
+		ids := slices.Sorted(maps.Keys(o.people)) // In order, so that a seed replays.
+		o.meters.end(o.transports.standby, ids...)
+		for _, id := range ids {
 			o.audience.dismiss(o.people[id], "the room has ended", min(shortCatchUp, sweepFanOut/len(o.people)))
 		}
 		o.startServing()

@@ -279,7 +279,7 @@ func (s *summaries) of(member *logpb.Member) *signalpb.Summary {
 // endedBy returns the summaries of the sessions that an event is about to end.
 func (s *summaries) endedBy(event *signalpb.Event) (all []*signalpb.Summary) {
 	if event.GetEnded() != nil && s.state.Interrupted() {
-		return s.state.LastSummaries()
+		return s.ofInterrupted()
 	}
 	var members []*logpb.Member
 	if left := s.state.Member(event.GetLeft().GetParticipant()); left != nil {
@@ -295,6 +295,22 @@ func (s *summaries) endedBy(event *signalpb.Event) (all []*signalpb.Summary) {
 		}
 		last := s.of(member)
 		last.Vanished, all = vanished, append(all, last)
+	}
+	return summary.WorstFirst(all, maxEndSummaries)
+}
+
+// ofInterrupted returns the summaries of the sessions that a new era has ended. If their owner is lost, the log may be an old copy,
+// whose people have left and been summed up since. So only those count whom that owner was still reading to this worker, as its standby.
+func (s *summaries) ofInterrupted() (all []*signalpb.Summary) {
+	if handedBack := s.state.LastSummaries(); handedBack != nil {
+		return handedBack
+	}
+	for _, member := range s.state.PutOut() {
+		if r, found := s.meters.lastReading(member); found {
+			total := summary.Sum(member.Tally, nil)
+			total.Usage = r.Usage()
+			all = append(all, summary.Of(member, total, r.Time))
+		}
 	}
 	return summary.WorstFirst(all, maxEndSummaries)
 }

@@ -40,6 +40,19 @@ type Reading struct {
 	Time time.Duration
 }
 
+// IsCount is false of the zero value, and of the reading that ends a session.
+func (r Reading) IsCount() bool { return r.GetFromMs() != 0 }
+
+// NextDue is when its owner meant to have sent another.
+func (r Reading) NextDue() time.Duration {
+	return r.Time + time.Duration(r.GetNextWithinMs())*time.Millisecond
+}
+
+// Usage returns the count as a tally has it.
+func (r Reading) Usage() *logpb.Usage {
+	return &logpb.Usage{Uplink: r.Uplink, Downlink: r.Downlink, Estimated: r.Estimated, FromMs: r.FromMs}
+}
+
 // Exchange sends a worker's readings, and holds those of the rooms that it stands by for. Any goroutine may use it.
 type Exchange struct {
 	// Send must not block. It is called only by Flush.
@@ -172,6 +185,13 @@ func (e *Exchange) Latest(room string, participant uint32) Reading {
 	defer e.mu.Unlock()
 	e.open()
 	return e.room(room).people[participant]
+}
+
+// Newest returns the time of a room's latest reading.
+func (e *Exchange) Newest(room string) time.Duration {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.room(room).newest
 }
 
 // PassOn sends a room's readings to a worker that takes this one's place.
