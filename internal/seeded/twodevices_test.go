@@ -3,7 +3,6 @@
 package seeded
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -125,51 +124,18 @@ func TestAnUnverifiedRepeatsRefusalOutlastsItsOwner(t *testing.T) {
 	})
 }
 
-// An entry that is on its way to the store cannot be taken back, so her laptop goes on in a new session.
-func TestAJoinThatIsGivenUpOnceItIsLoggedEndsNoCall(t *testing.T) {
-	ways := map[string]func(d *desk, phone *deskSession, join *clusterpb.Attach){
-		"it waits":    func(*desk, *deskSession, *clusterpb.Attach) {},
-		"it hangs up": func(_ *desk, phone *deskSession, _ *clusterpb.Attach) { phone.hangUp() },
-		"it withdraws": func(d *desk, _ *deskSession, join *clusterpb.Attach) {
-			withdrawal := &clusterpb.Attach{Room: d.room, Epoch: d.claim().Epoch, Secret: join.Secret, Expired: join.Admission, Withdrawn: true}
-			d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: withdrawal}})
-		},
-	}
-	for name, goOn := range ways {
-		t.Run(name, func(t *testing.T) {
-			atDesk(t, func(d *desk) {
-				laptop, join := d.arrive(d.asking("ada")), d.asking("ada")
-				phone := d.sendCopy(join)
-				d.w.Until(func() bool { return d.owner().Owner(d.room, d.claim().Epoch).State().Holder(join.Secret) != 0 })
-				d.w.Store.Depose(5 * time.Second)
-				d.w.Run(2 * time.Second)
-				expect(t, "the phone has had an answer", phone.attached != nil, false)
-				goOn(d, phone, join)
-				d.w.Run(6 * time.Second)
-
-				givenUp := name != "it waits"
-				isDeparture := func(event *signalpb.Event) bool { return event.GetLeft() != nil }
-				expect(t, "her laptop is told of its departure", slices.ContainsFunc(laptop.events, isDeparture), !givenUp)
-				expect(t, "it is told to join again", laptop.closed.GetCode() == codeRejoin, givenUp)
-				again := d.asking("ada")
-				again.Admission.Previous = &signalpb.PreviousStay{Life: laptop.attached.Life, Participant: laptop.attached.Participant}
-				expect(t, "it gets in", d.arrive(again).attached != nil, givenUp)
-				expect(t, "the people in the room", d.state().Size(), 1)
-			})
-		})
-	}
-}
-
-// A successor cannot tell a join that was given up from one whose client is about to come.
-func TestAJoinThatIsGivenUpEndsNoCallThoughItsOwnerIsLost(t *testing.T) {
-	knownbug.Expect(t, "her laptop is told to join again: got false")
+// An entry that is on its way to the store cannot be taken back.
+func TestAJoinThatIsGivenUpOnceItIsLoggedReplacesNobody(t *testing.T) {
+	knownbug.Expect(t, "her call on the laptop has ended: got true")
 	atDesk(t, func(d *desk) {
 		laptop, join := d.arrive(d.asking("ada")), d.asking("ada")
 		phone := d.sendCopy(join)
-		d.w.Until(func() bool { return d.state().Holder(join.Secret) != 0 })
-		d.owner().Kill()
+		d.w.Until(func() bool { return d.owner().Owner(d.room, d.claim().Epoch).State().Holder(join.Secret) != 0 })
+		d.w.Store.Depose(5 * time.Second)
 		d.w.Run(2 * time.Second)
-		d.w.Require(phone.attached == nil, "schedule", "the phone has had an answer")
-		expect(t, "her laptop is told to join again", laptop.resume().closed.GetCode() == codeRejoin, true)
+		expect(t, "the phone has had an answer", phone.attached != nil, false)
+		phone.hangUp()
+		d.w.Run(6 * time.Second)
+		expect(t, "her call on the laptop has ended", laptop.closed != nil, false)
 	})
 }

@@ -15,16 +15,14 @@ Somebody who left or closed her page during such a join was listed for 30 s afte
 
 **Options that we dropped.** Keeping the join going until it is decided, and then leaving, would itself put the laptop out. A flag in `Join` would be ignored by a gateway of the last release, which would then let the join in; an unknown kind of message is only refused.
 
-**The last window.** If the store failed between the barrier and the join, a few milliseconds apart, the laptop was still replaced. Some entry must put it out, the store can fail just after that was sent, and an entry that was sent cannot be taken back.
+**What is left.** If the store fails between the barrier and the join, a few milliseconds apart, the laptop is still replaced. Some entry must put it out, the store can fail just after that was sent, and an entry that was sent cannot be taken back. `TestAJoinThatIsGivenUpOnceItIsLoggedReplacesNobody` is marked as expected to fail.
 To end the old session only once the new device has connected would close the window. But the identity would then have two sessions, which rosters, LiveKit's clients and every rule about an identity rule out.
 
-So the owner makes up for it. If no client waits for the join when it commits, the owner ends that session, and tells the laptop to join again in place of its departure. A session that ended unanswered gives way to such a join.
-Her call goes on after a rejoin, with a new participant id and a leave and a join in the webhooks. A phone that was only changing gateways joins anew, and replaces the laptop after all.
-
-**What is left.** The laptop's call still ends if it has no signalling at that commit, if the owner is lost in the same outage, or if it cannot join again by itself, as with WHIP or an expired token. `TestAJoinThatIsGivenUpEndsNoCallThoughItsOwnerIsLost` is marked.
+**An attempt that was undone.** If no client waited for the join when it committed, the owner ended that session and told the laptop to join again. That kept her call, but the random schedules found it breaking P1, by which nobody joins again by herself after a join elsewhere.
+The owner cannot tell a join that was given up from one that is changing gateways, and the log kept no mark of either. Another attempt should act only on a withdrawal, log that, and give P1 just that exception.
 
 A second model's review added that a guest who is admitted just as she withdraws joins for a moment, and then leaves. That became [1278](1278-a-withdrawal-let-a-guest-in.md).
 
 **Cost.** A join that replaces somebody, as after a crash of her browser, takes one more commit and one more small entry.
 
-**Tests.** `TestAJoinThatIsGivenUpOnceItIsLoggedEndsNoCall`, which failed without the last step, and `TestAJoinThatIsGivenUpInAnOutageReplacesNobody` in `seeded`, `TestAJoinThatIsGivenUpIsWithdrawnAndItsSessionIsEnded` and `TestAWithdrawalLetsNobodyInAndMakesNoRoom` in `gateway`, `client/goodbye_test.go`, and "a join that may yet commit is withdrawn" in the SDK.
+**Tests.** `TestAJoinThatIsGivenUpInAnOutageReplacesNobody` in `seeded`, `TestAJoinThatIsGivenUpIsWithdrawnAndItsSessionIsEnded` and `TestAWithdrawalLetsNobodyInAndMakesNoRoom` in `gateway`, `client/goodbye_test.go`, and "a join that may yet commit is withdrawn" in the SDK.

@@ -56,7 +56,7 @@ func unanswered(m *logpb.Member) bool {
 	return m.SealedKeys == nil && (m.Counter == 0 || m.Credentials.GetTransport().GetGatewayDtls())
 }
 
-// yields reports whether a session gives way to a join that continues an earlier one. It does if it was given up, if it may be that
+// yields reports whether a session gives way to a join that continues an earlier one. It does if it may be that
 // client's own, whose answer was lost, or if it continues one from a still earlier meeting. Ids begin again in each log.
 func (e *Entrance) yields(session *logpb.DepartedParticipant, admission *clusterpb.Admission) bool {
 	previous := admission.GetPrevious()
@@ -67,12 +67,7 @@ func (e *Entrance) yields(session *logpb.DepartedParticipant, admission *cluster
 	}
 	// Some of LiveKit's SDKs keep one token for a series of attempts, however far the last one came.
 	mayBeOwn := session.Unanswered || admission.GetTransport().GetGatewayDtls()
-	return session.Unanswered && (session.MayContinue || e.wasGivenUp(session)) || mayBeOwn && session.Continues == Continued(previous)
-}
-
-// wasGivenUp reports whether an identity's last session, which was never answered, has ended in a way that leaves its client nothing to go on with.
-func (e *Entrance) wasGivenUp(session *logpb.DepartedParticipant) bool {
-	return e.present.Identified(session.Identity) == nil && awaySecret(session) == 0 && e.people.of(session.Identity).transferToken == nil
+	return session.Unanswered && session.MayContinue || mayBeOwn && session.Continues == Continued(previous)
 }
 
 // checkPrevious refuses a join that would continue a session which has been put an end to.

@@ -31,34 +31,33 @@ type Owner struct {
 	// inboxEmptied is the last turn that left nothing in the inbox.
 	inboxEmptied uint64
 
-	journal      *journal
-	retention    *retention
-	webhooks     *webhooks
-	people       people
-	intake       *intake
-	media        *plane.Room
-	audience     *audience
-	talkers      *talkers
-	qualities    *qualities
-	meters       *meters
-	summaries    *summaries
-	guestList    *guestList
-	waitingRoom  *waitingRoom
-	demands      *demands
-	playable     *playable
-	views        *views
-	transports   *transports
-	attendance   *attendance
-	meeting      *meeting
-	lossy        *lossy
-	calls        *calls
-	flushes      *flushes
-	requests     *requests
-	recorders    *recorders
-	bots         *bots
-	movers       *movers
-	replacements *replacements
-	reception    *reception
+	journal     *journal
+	retention   *retention
+	webhooks    *webhooks
+	people      people
+	intake      *intake
+	media       *plane.Room
+	audience    *audience
+	talkers     *talkers
+	qualities   *qualities
+	meters      *meters
+	summaries   *summaries
+	guestList   *guestList
+	waitingRoom *waitingRoom
+	demands     *demands
+	playable    *playable
+	views       *views
+	transports  *transports
+	attendance  *attendance
+	meeting     *meeting
+	lossy       *lossy
+	calls       *calls
+	flushes     *flushes
+	requests    *requests
+	recorders   *recorders
+	bots        *bots
+	movers      *movers
+	reception   *reception
 	// These are the two ends of a drain. They also change the owner's phase.
 	incoming *incomingDrain
 	outgoing *outgoingDrain
@@ -106,11 +105,10 @@ func New(host *Host, shard int, assign *clusterpb.Assign, prepared *Preparation)
 	o.requests = &requests{ownership: shared, movers: o.movers, journal: o.journal, budget: &budget{ownership: shared}, meeting: o.meeting}
 	o.recorders = &recorders{ownership: shared, journal: o.journal, meeting: o.meeting, people: o.people}
 	o.bots = &bots{ownership: shared, journal: o.journal, meeting: o.meeting, people: o.people, offered: map[agents.Key]time.Duration{}}
-	o.replacements = &replacements{ownership: shared, journal: o.journal, people: o.people, audience: o.audience, copies: map[uint32][]*Session{}}
 	o.reception = &reception{
 		ownership: shared, journal: o.journal, retention: o.retention, people: o.people, audience: o.audience,
 		talkers: o.talkers, qualities: o.qualities, waitingRoom: o.waitingRoom, demands: o.demands, playable: o.playable, transports: o.transports, requests: o.requests,
-		recorders: o.recorders, bots: o.bots, summaries: o.summaries, movers: o.movers, replacements: o.replacements,
+		recorders: o.recorders, bots: o.bots, summaries: o.summaries, movers: o.movers,
 	}
 	o.incoming, o.outgoing = &incomingDrain{owner: o}, &outgoingDrain{owner: o}
 	o.Post(func() {
@@ -177,7 +175,6 @@ func (o *Owner) committed(through uint64) { //mutant:apply-committed
 		began := o.clock()
 		// A publisher begins to send once her track is acknowledged, and must know its codec by then.
 		o.playable.add(p.Event.GetPublished())
-		o.replacements.settle(p.Event)
 		o.audience.deliver(p.Position)
 		o.webhooks.add(p.Entry)
 		logEvent(o.log, o.people, p.Event)

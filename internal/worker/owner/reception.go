@@ -25,22 +25,21 @@ const (
 // reception answers the message that opens a session: a join, a resume or an admin command.
 type reception struct {
 	*ownership
-	journal      *journal
-	retention    *retention
-	people       people
-	audience     *audience
-	talkers      *talkers
-	summaries    *summaries
-	qualities    *qualities
-	waitingRoom  *waitingRoom
-	demands      *demands
-	playable     *playable
-	transports   *transports
-	requests     *requests
-	recorders    *recorders
-	bots         *bots
-	movers       *movers
-	replacements *replacements
+	journal     *journal
+	retention   *retention
+	people      people
+	audience    *audience
+	talkers     *talkers
+	summaries   *summaries
+	qualities   *qualities
+	waitingRoom *waitingRoom
+	demands     *demands
+	playable    *playable
+	transports  *transports
+	requests    *requests
+	recorders   *recorders
+	bots        *bots
+	movers      *movers
 
 	// queue holds the sessions that wait for their turn, and parked those that wait for older records, a link or the store, or for the next tick.
 	queue, parked []*Session
@@ -202,9 +201,6 @@ func (r *reception) join(s *Session) {
 	self := r.state.Member(id).Participant
 	encryption := r.state.Member(id).GetCredentials().GetTransport().GetEncryption()
 	copied := r.people[id] != nil // Another copy of the join has committed.
-	if !copied {
-		r.replacements.note(id, s)
-	}
 	r.journal.after(func() {
 		if update != nil {
 			s.gateway.conn.SendFor(r.name, update, 0)
