@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -34,5 +35,27 @@ func TestTimestampsMoveForwardFromAMessageOnAnUnusedSlot(t *testing.T) {
 				listener.checkOrder()
 			}
 		})
+	}
+}
+
+// She has no gateway, so the successor cannot learn that her talker slots changed SSRC in the outage.
+func TestARouteGoesOnNoSSRCThatItsClientHasLeft(t *testing.T) {
+	knownbug.Expect(t, "came on the left SSRC")
+	s := newStudio(t)
+	listener := s.join(0)
+	s.wait(time.Second)
+	left, _ := listener.member.SSRCs()
+	s.storeDown, listener.mute = true, true
+	listener.member.RenewAll()
+	fresh, _ := listener.member.SSRCs()
+	listener.member.Confirm(fresh)
+	listener.member.Post([]byte("route"), s.now)
+	s.crash(100 * ms)
+	listener.member.RenewAll()
+	clear(listener.got)
+	listener.member.Post([]byte("route"), s.now)
+	s.wait(20 * ms)
+	if listener.got[left[0]] != nil {
+		t.Errorf("a route came on the left SSRC %d, after one on %d", left[0], fresh[0])
 	}
 }

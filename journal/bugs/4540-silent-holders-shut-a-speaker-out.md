@@ -8,7 +8,7 @@
 
 **Fix.** One rule replaces both. A slot that waits for its talker is closed only to a murmur, and only while some other holder is sounding. A voice, or whoever is alone, takes it with the first packet.
 
-**Tests.** `speaker.TestThreeWhoHaveFallenSilentShutNobodyOut` and `TestAReservedSlotIsKeptOnlyFromAMurmurAmongOthers` failed before. The test of 4090 lost its case of three softer voices, who may now take a pausing speaker's slot, as in 614bbe3f.
+**Tests.** `speaker.TestThreeWhoHaveFallenSilentShutNobodyOut` and `TestAReservedSlotIsKeptOnlyFromAMurmurAmongOthers` failed before. At first the test of 4090 lost its case of three softer voices. It is back: while both other holders speak, a pausing one also keeps her slot from a voice that is 10 dB softer.
 
 That alone brought part of 4301 back (4545), at 4 to 6 crashes of 6: the murmur with no slot was often the first to reach the successor, and so seemed alone.
 So a slot is also closed to a lone murmur if the log shows that its talker had been sending for a second without a pause. She is then only a round trip away.

@@ -160,6 +160,14 @@ func (m *meeting) checkFiles(r *adminpb.Recording) {
 		if length := play(r.Files[0], r.Files[0], adaPitch, bobPitch); length > whole+time.Second/2 {
 			m.Errorf("%s lasts %v, and the time outside its holes %v", got, length, whole)
 		}
+		for _, live := range r.Files[1:] {
+			for _, hole := range live.Holes {
+				least -= hole.To.AsTime().Sub(hole.From.AsTime())
+			}
+			if length := time.Duration(len(look(m, filepath.Join(folder, live.Name)))) * step; length < least {
+				m.Errorf("%s lasts %v, and must have %v", live.Name, length, least)
+			}
+		}
 	default:
 		m.Errorf("the files are %v", r.Files)
 	}

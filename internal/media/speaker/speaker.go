@@ -195,7 +195,8 @@ func (s *Selector) quietest(newcomer int, now time.Duration) (place, loudness in
 	loudness = silence + 1
 	for i := range s.talkerSlots {
 		background := inCompany || newcomer < murmur && s.imminent[i] && s.reserved[i] != 0
-		if l := s.talkerSlots[i].loudness(now); l < loudness && (!background || !s.awaits(i, newcomer, now)) {
+		closed := background && s.awaits(i, newcomer, now) || s.leadsFour(i, newcomer, now)
+		if l := s.talkerSlots[i].loudness(now); l < loudness && !closed {
 			place, loudness = i, l
 		}
 	}
@@ -210,6 +211,17 @@ func (s *Selector) holdsSound(now time.Duration) bool {
 		}
 	}
 	return false
+}
+
+// leadsFour reports that a slot's holder is between words, that both others speak, and that a newcomer would be a fourth and clearly softer voice.
+func (s *Selector) leadsFour(place, newcomer int, now time.Duration) bool {
+	for i := range s.talkerSlots {
+		if other := &s.talkerSlots[i]; i != place && (other.pausing || other.loudness(now) < murmur) {
+			return false
+		}
+	}
+	peak, lastPeak := s.talkerSlots[place].peaks(now)
+	return s.talkerSlots[place].pausing && newcomer+clearMargin <= max(peak, lastPeak)
 }
 
 // awaits reports whether a slot's holder is on her way back after a crash, or is louder than a newcomer and only between words.

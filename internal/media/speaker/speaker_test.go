@@ -77,8 +77,10 @@ func TestAPauseWithNoPacketsCostsNoPartOfTheNextWord(t *testing.T) {
 		level, others uint8
 		pause         time.Duration
 	}{
-		"a short one among murmurs": {35, 48, 460 * ms},
-		"a long one among murmurs":  {20, 48, 3 * time.Second},
+		"a short one among murmurs":       {35, 48, 460 * ms},
+		"a short one among softer voices": {20, 30, 460 * ms},
+		"a loud talker's short one":       {20, 48, 460 * ms},
+		"a long one among murmurs":        {20, 48, 3 * time.Second},
 	} {
 		var s Selector
 		var clipped time.Duration
@@ -160,6 +162,13 @@ func TestAReservedSlotIsKeptOnlyFromAMurmurAmongOthers(t *testing.T) {
 	var s Selector
 	for place := range TalkerSlots {
 		s.Reserve(place, uint32(place+1), start)
+	}
+	steady := s
+	for place := range TalkerSlots {
+		steady.Expect(place)
+	}
+	if _, taken := steady.hear(9, 44, start+20*ms); taken {
+		t.Error("a murmur that comes first takes the slot of a steady talker")
 	}
 	s.Expect(0)
 	if place, taken := s.hear(9, 44, start+20*ms); !taken || place == 0 {
