@@ -16,7 +16,7 @@ import (
 
 // The attributes of a participant that hold what only LiveKit has.
 const (
-	prefix = "livekit."
+	prefix = room.GatewayKeyPrefix
 	// MetadataKey holds her metadata.
 	MetadataKey = prefix + "metadata"
 	// NameKey holds a name that replaces the token's.

@@ -74,12 +74,13 @@ func DateOf(basis *clusterpb.RestoreBasis, backup *logpb.Saved) (us int64) {
 }
 
 func unsaved(basis *clusterpb.RestoreBasis, live Live) Verdict {
+	mayBeDeleted := !basis.GetEmptied() || isLater(basis, max(live.DateUs, live.UnnamedUs))
 	switch {
 	case isSinceLoss(basis, live.DateUs): //mutant:restore-spares-deleted
 		return Keep
 	case basis.GetMissing():
 		return Take
-	case !basis.GetEmptied(), isLater(basis, max(live.DateUs, live.UnnamedUs)): //mutant:restore-needs-loss
+	case mayBeDeleted: //mutant:restore-needs-loss
 		return LeaveOut
 	}
 	return Take
