@@ -44,3 +44,5 @@ After old disks, or a second era, the time of the loss is not known. Any remembe
 ## Cost
 
 Version 7 adds three fields to a timeline, two to an entry, two to a change of saved settings, and a list of readmissions to a snapshot, which shares the limit of 10,000 with removals.
+
+A million rooms took 15.2 s to back up and 26.2 s to restore, in one run of `BenchmarkBackupOfAMillionRooms` on four cores of a busy machine. [Earlier runs](backups.md#cost), which were not made in turn with this one, restored them in 24.2 s with requests in JSON and 14.5 s in protobuf. So most of the loss is probably the return to JSON for [bug 4340](bugs/4340-backups-failed-across-builds.md), but we did not time the dates apart.
