@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/datachannel"
 	"github.com/lanternwork/lantern/internal/livekit/model"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -141,7 +142,7 @@ func (a *acquaintances) dueDepartures() (changed []*livekitpb.ParticipantInfo) {
 	for i := 0; i < len(a.held); i++ {
 		switch d := &a.held[i]; {
 		case a.withheld[d.id]:
-		case !a.deliveries.owes(d.lastPacket):
+		case !a.deliveries.owes(d.lastPacket) && a.deliveries.handingOver[d.id].IsZero():
 			gone := proto.CloneOf(d.who)
 			gone.State, gone.DisconnectReason, gone.Version = livekitpb.ParticipantInfo_DISCONNECTED, d.reason, uint32(d.position)
 			changed = append(changed, gone)
@@ -153,6 +154,14 @@ func (a *acquaintances) dueDepartures() (changed []*livekitpb.ParticipantInfo) {
 		}
 	}
 	return changed
+}
+
+// nextRelease returns when a held departure may be due by the clock alone, or zero.
+func (a *acquaintances) nextRelease() (next time.Time) {
+	for _, d := range a.held {
+		next = datachannel.Earliest(next, a.deliveries.handingOver[d.id])
+	}
+	return next
 }
 
 // release takes a held departure that is being sent, and lets the identity's next session follow.

@@ -156,3 +156,19 @@ func TestPacketsGoOnOnceAResumeHasRestartedICE(t *testing.T) {
 		t.Errorf("she has had %q, and her token has %+v", got, stay)
 	}
 }
+
+// libwebrtc acknowledges a packet on one thread, and hands it over later on another.
+func TestANativeSDKGetsTimeForALeaversLastPacket(t *testing.T) {
+	for _, pause := range []time.Duration{0, 100 * time.Millisecond} {
+		b := benchOf(t, "node")
+		b.roomSays(`feed{events{actor:1 message{}}}`)
+		b.pass(pause)
+		b.roomSays(`feed{events{left{participant:1 identity:"bob"}}}`)
+		if story := b.story("bob", 300*time.Millisecond); slices.Contains(story, "DISCONNECTED") {
+			t.Errorf("right after his packet, the client hears %q", story)
+		}
+		if story := b.story("bob", 300*time.Millisecond); !slices.Equal(story, []string{"DISCONNECTED"}) {
+			t.Errorf("later it hears %q", story)
+		}
+	}
+}

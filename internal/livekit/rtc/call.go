@@ -91,7 +91,7 @@ func newCall(now time.Time, server *Server, h *hello, main, receiver *delegate.D
 	c.publications = &publications{participantSession: s, changes: c.up.changes}
 	c.publications.inheritAudience()
 	c.subscriptions = newSubscriptions(s, receiver)
-	c.deliveries = &deliveries{participantSession: s, to: c.down, floor: s.position}
+	c.deliveries = &deliveries{participantSession: s, to: c.down, floor: s.position, handingOver: map[uint32]time.Time{}}
 	c.news = newNews(s, c.publications, c.subscriptions, c.deliveries)
 	c.deliveries.news, c.down.deliveries, c.subscriptions.unlist = c.news, c.deliveries, c.news.unlist
 	c.news.summary, s.save = c.sealedSummary, c.news.renewToken
@@ -146,6 +146,7 @@ func (c *call) catchUp() (next time.Time) {
 		}
 	}
 	next = datachannel.Earliest(next, c.deliveries.flush())
+	next = datachannel.Earliest(next, c.news.nextRelease())
 	for _, conn := range c.connections() {
 		next = datachannel.Earliest(next, conn.channels.Flush(now))
 	}

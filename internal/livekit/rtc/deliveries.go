@@ -2,6 +2,7 @@ package rtc
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -51,6 +52,8 @@ type deliveries struct {
 	floor, had, saved uint64
 	// delivered is when the client last acknowledged a packet.
 	delivered time.Time
+	// handingOver has the senders of the packets that it has just acknowledged, and until when its SDK may still hold those.
+	handingOver map[uint32]time.Time
 	// handed stands for the packets through had that the last gateway has handed over with its SCTP, or is nil.
 	handed *datachannel.Receipt
 	// inheriting says that the client may have had some of the held packets from another gateway. Until waits, it has time to say which.
@@ -125,8 +128,12 @@ func (ds *deliveries) flushLossy() {
 
 // settle forgets the packets that the client has acknowledged.
 func (ds *deliveries) settle() {
+	maps.DeleteFunc(ds.handingOver, func(_ uint32, until time.Time) bool { return !ds.now.Before(until) })
 	for len(ds.sent) > 0 && ds.to.channels.Delivered(ds.sent[0].receipt) {
 		ds.had, ds.delivered = max(ds.had, ds.sent[0].position), ds.now
+		if wait := ds.hello.handOverTime(); wait > 0 {
+			ds.handingOver[ds.sent[0].sender] = ds.now.Add(wait)
+		}
 		ds.sent[0], ds.sent = parcel{}, ds.sent[1:]
 	}
 }

@@ -17,6 +17,8 @@ const (
 	goSDK = 5
 	// From this protocol on, a client reads in a leave what it is to do next.
 	protocolWithNext = 13
+	// nativeHandOver is twice the longest that the Rust SDK was seen to take over a packet, on an overloaded machine.
+	nativeHandOver = 500 * time.Millisecond
 	// numberMemory is a little less than the 30 s for which an SDK keeps the number of a sender's last packet.
 	numberMemory = 25 * time.Second
 )
@@ -85,6 +87,14 @@ func (h *hello) noticesIdleSections() bool { return h.onJS() || h.sdk() == "go" 
 // offersWhenAsked reports that the client knows the request for an offer. That came with single peer connections.
 func (h *hello) offersWhenAsked() bool {
 	return !h.twoConnections || h.onJS() && h.sdkIsAtLeast(2, 15, 9)
+}
+
+// handOverTime is how long after acknowledging a packet the client may still take a message of its socket first. Nothing acknowledges that step.
+func (h *hello) handOverTime() time.Duration {
+	if h.onJS() || h.sdk() == "go" || h.sdk() == "" {
+		return 0
+	}
+	return nativeHandOver
 }
 
 // restartsDTLS reports that the client makes a new handshake when a description has a new fingerprint. Only libwebrtc does.
