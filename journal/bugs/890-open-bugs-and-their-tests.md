@@ -67,6 +67,13 @@ This table has each entry, in that page's order, and each marked test. Over half
 | The Go SDK takes 35 s to leave a frozen gateway | | It needs that SDK and 35 s. `TestMeasureEachProcessFailing` measures the remedy |
 | New keys can be a rejoin | | Those are limits of the clients. `TestAClientThatCannotRenewItsKeysJoinsAgain` and `TestAPacketThatARestartLostForGoodIsARejoin` hold the rejoin: [bug 3042](3042-worn-keys-make-a-phone-rejoin.md) |
 | A recording has a hole | `TestWhatARecorderCouldNotStoreOutlastsItsMachine` | |
+| Small messages in a large room take a gateway's memory | `TestSmallEventsCostAStalledClientNoMoreThanItsBacklog` | Bug 4100. The test covers one socket. Nothing bounds the sum over a room either |
+| A small LiveKit request takes a gateway's memory | `TestASmallHelloDoesNotUnpackToAHugeNumberOfTracks` | Bug 4102. The copy of a file for each listener has no test yet |
+| The loss of many workers quarantines innocent rooms | `TestTheLossOfManyWorkersAtOnceQuarantinesNoRoom` | Bug 4113 |
+| Switching autoscaling on stops all workers but one; a rollback runs `lantern init` | `TestSwitchingAutoscalingOnKeepsTheWorkers`, `TestARollbackToTheFirstRevisionFoundsNoStore` | Bug 4121. Both tests only render the chart |
+| Refused LiveKit joins go unseen | `TestAJoinWithABadTokenIsLogged` | Bug 4124. The missing alert has no test |
+| A room has no standby for a second after a takeover | `TestARoomHasAStandbySoonAfterATakeover` | Bug 4151. After a drain it has one, as `TestADrainsClaimBringsTheNextStandby` holds |
+| A new leader moves rooms whose people are behind a frozen gateway | `TestANewLeaderWaitsForThePeopleOfAFrozenGateway` | Bug 4153. `TestALeaderThatSawAGatewayFreezeWaitsForItsPeople` is the control |
 
 ## The rules of encryption
 
