@@ -69,6 +69,7 @@ This table has each entry, in that page's order, and each marked test. Over half
 | A recording has a hole | `TestWhatARecorderCouldNotStoreOutlastsItsMachine` | |
 | Small messages in a large room take a gateway's memory | `TestSmallEventsCostAStalledClientNoMoreThanItsBacklog` | Bug 4100. The test covers one socket. Nothing bounds the sum over a room either |
 | A small LiveKit request takes a gateway's memory | `TestASmallHelloDoesNotUnpackToAHugeNumberOfTracks` | Bug 4102. The copy of a file for each listener has no test yet |
+| A starved worker times out people whose packets it has dropped | `TestAStarvedWorkerTimesOutNobodyWhoseReportsItDiscards` | Bug 4103. `TestSeldomReportsKeepAListenerInHerRoom` is the control |
 | The loss of many workers quarantines innocent rooms | `TestTheLossOfManyWorkersAtOnceQuarantinesNoRoom` | Bug 4113 |
 | Switching autoscaling on stops all workers but one; a rollback runs `lantern init` | `TestSwitchingAutoscalingOnKeepsTheWorkers`, `TestARollbackToTheFirstRevisionFoundsNoStore` | Bug 4121. Both tests only render the chart |
 | Refused LiveKit joins go unseen | `TestAJoinWithABadTokenIsLogged` | Bug 4124. The missing alert has no test |
