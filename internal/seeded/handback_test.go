@@ -82,6 +82,21 @@ func TestAStandbyHasAGuestsRemovalAsSoonAsItIsAcknowledged(t *testing.T) {
 	})
 }
 
+func TestAMeetingsEndOutlastsAnOwnerThatIsLostWithTheDisks(t *testing.T) {
+	knownbug.Expect(t, "the meeting is over")
+	atDesk(t, func(d *desk) {
+		d.w.Store.callsRoll = true
+		d.arrive(d.asking("host"))
+		d.w.Run(standbyLag)
+		restore := d.backUpDisks()
+		d.admin(`end {}`)
+		d.w.Run(time.Second)
+		d.inTheOutage(d.owner().Kill)
+		restore()
+		expect(t, "the meeting is over", d.state().Ended(), true)
+	})
+}
+
 func TestALockOutlastsAnOwnerThatHasNoStandbyAndMissesTheRollCall(t *testing.T) {
 	knownbug.Expect(t, "a stranger gets in")
 	atDesk(t, func(d *desk) {

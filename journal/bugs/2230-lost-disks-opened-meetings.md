@@ -23,7 +23,7 @@ The copy brings no summaries, since somebody whom it has may have left since, an
 
 A copy was up to 5.5 s old, so our first fix still lost a fresh lock. An owner now flags an append that changes who may come in, and the leader sends the standby those at once (`TestAStandbyHasALockAndARemovalAsSoonAsTheyAreAcknowledged`).
 
-**Cost.** One more message for each change of policy, removal and end of a meeting, within the standbys' budget. Nothing stored changes. A standby of the last release answers that it has nothing.
+**Cost.** One more message for each change of policy and each removal, within the standbys' budget. Nothing stored changes. A standby of the last release answers that it has nothing.
 
 **Left.** A room may have no standby, or lose that too. A late owner then still has the lock, and is only revoked: `TestALockOutlastsAnOwnerThatHasNoStandbyAndMissesTheRollCall` is expected to fail.
 It could pass its lock and removals to the next owner as a restore does, by their dates. That needs a path from a revoked owner through a gateway, and strangers would get in until then. We have not built it.
