@@ -3,6 +3,7 @@ package health
 import (
 	"cmp"
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 	dialGrace = 700 * time.Millisecond
 	// ForgetAfter is how long a silent worker with no rooms is remembered.
 	ForgetAfter = 10 * time.Second
+	// dateFor is how long the time of its last heartbeat is, for the bills of any rooms that wait for a worker.
+	dateFor = 24 * time.Hour
 )
 
 // Observation is what one observer knows of one worker.
@@ -39,6 +42,8 @@ type Observation struct {
 	Started time.Time
 	// Silence leaves out the time for which the observer was stalled.
 	Silence time.Duration
+	// Returned means that it owns a room, and that its Silence counts from before the observer forgot it.
+	Returned bool
 	// Closed means that the worker had a link and now has none.
 	Closed bool
 	// Suspected means that other workers no longer hear it, and Overdue that it has
@@ -102,6 +107,8 @@ type Observer struct {
 	wasLate bool
 	// expected is set by the first Expect.
 	expected bool
+	// forgotten has when each worker that has been dropped was last heard. A follower cannot tell that one still owns rooms.
+	forgotten map[uint64]time.Time
 }
 
 type watched struct {
@@ -117,7 +124,9 @@ type watched struct {
 }
 
 // NewObserver returns an observer that starts listening now.
-func NewObserver(now time.Time) *Observer { return &Observer{started: now, ticked: now} }
+func NewObserver(now time.Time) *Observer {
+	return &Observer{started: now, ticked: now, forgotten: map[uint64]time.Time{}}
+}
 
 // Opened records a new link from a worker.
 func (w *Observer) Opened(now time.Time, hello *clusterpb.Hello) {
@@ -199,7 +208,12 @@ func (w *Observer) Expect(now time.Time, owners iter.Seq[uint64]) {
 		now = due
 	}
 	for id := range owners {
-		w.watch(now, id).owner = true
+		unknown := w.find(id) == nil
+		x := w.watch(now, id)
+		x.owner = true
+		if heard, found := w.forgotten[id]; found && unknown {
+			x.heard, x.due, x.Returned = heard, heard, true
+		}
 	}
 	w.expected = true
 }
@@ -214,6 +228,7 @@ func (w *Observer) Tick(now time.Time) []Observation {
 		x.heard, x.due = x.heard.Add(excused), x.due.Add(excused)
 		x.Silence = x.silence(now)
 		if x.links == 0 && !x.owner && x.Silence > ForgetAfter {
+			w.forget(now, x)
 			return true
 		}
 		view = append(view, x.Observation)
@@ -221,6 +236,13 @@ func (w *Observer) Tick(now time.Time) []Observation {
 	})
 	w.ticked, w.stalled, w.wasLate = now, w.stalled+stall, stall > 0
 	return view
+}
+
+func (w *Observer) forget(now time.Time, x *watched) {
+	maps.DeleteFunc(w.forgotten, func(_ uint64, heard time.Time) bool { return now.Sub(heard) > dateFor })
+	if x.Heartbeat != nil {
+		w.forgotten[x.ID] = x.heard
+	}
 }
 
 // stallUntil returns how much of the time since the last tick is excused.

@@ -70,12 +70,13 @@ func (w *Worker) Suspect() bool { return w.Suspected || w.doubted() }
 
 func (w *Worker) doubted() bool { return w.Closed || w.Silence >= doubtAfter }
 
-// Stopped returns for how long the worker has not been known to run. One that was found cut off ran until then, unheard.
-func (w *Worker) Stopped() time.Duration {
+// Stopped returns for how long the worker has not been known to run, and false if this node has never heard it.
+// One that was found cut off ran until then, unheard.
+func (w *Worker) Stopped() (_ time.Duration, known bool) {
 	if w.failed == CutOff {
-		return min(w.Silence, w.monitor.now.Sub(w.failedAt))
+		return min(w.Silence, w.monitor.now.Sub(w.failedAt)), true
 	}
-	return w.Silence
+	return w.Silence, w.Heartbeat != nil || w.Returned
 }
 
 // Failed holds from a verdict until the worker recovers.

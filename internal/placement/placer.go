@@ -403,12 +403,12 @@ func (p *Placer) find(id uint64) (int, bool) {
 	return slices.BinarySearchFunc(p.workers, id, func(w *worker, id uint64) int { return cmp.Compare(w.ID, id) })
 }
 
-// Stopped returns for how long a worker has not been known to run, or 0 if it is forgotten.
-func (p *Placer) Stopped(id uint64) time.Duration {
+// Stopped returns for how long a worker has not been known to run, and false if nothing is known of that.
+func (p *Placer) Stopped(id uint64) (_ time.Duration, known bool) {
 	if i, found := p.find(id); found {
 		return p.workers[i].Stopped()
 	}
-	return 0
+	return 0, false
 }
 
 // worker returns a worker, and adds it if it is new.

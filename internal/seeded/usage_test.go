@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -275,4 +276,23 @@ func (d *desk) summariesOfEnds() (all []*signalpb.Summary) {
 		}
 	}
 	return all
+}
+
+// The store takes the worker to have stopped when it last heard it.
+func TestAWorkerThatForwardsOnWithNoStoreAndNoSpareIsBilledForThat(t *testing.T) {
+	knownbug.Expect(t, "and she is billed")
+	billStays(t, 0.02, func(w *World, r *Room) {
+		w.Run(20 * second)
+		owner := r.Owner()
+		for _, sw := range w.Workers {
+			if sw != owner {
+				sw.exit()
+			}
+		}
+		w.Run(2 * second)
+		owner.Isolate(time.Hour)
+		r.trouble(w.Now + 20*second)
+		w.after(12*second, nil, w.addWorker)
+		w.Run(20 * second)
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -65,4 +66,14 @@ func TestARoomOnAnOldDiskIsNotBilledForTheDisksAge(t *testing.T) {
 			s.sync(workers[0])
 		}
 	})
+}
+
+func TestALeaderThatNeverHeardADeadWorkerHasNothingEstimated(t *testing.T) {
+	s, workers := withStandby(t)
+	s.startMeeting(workers[0])
+	s.conclude()
+	s.term = New(s.now, s.table, Config{Retention: time.Minute, Outage: time.Second})
+	s.term.Begin(s.now, s.now.UnixMicro())
+	began := s.now
+	s.expectLastRan(time.UnixMicro(0), func() { s.view[0] = health.Observation{ID: 1, Silence: s.now.Sub(began)} })
 }

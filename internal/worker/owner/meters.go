@@ -159,7 +159,9 @@ func (m *meters) settle(p *person, now time.Duration) {
 	}
 	r := m.host.Readings.Latest(m.name, p.id)
 	ofThisMeeting := r.IsCount() && r.Epoch >= uint64(m.state.MeetingID()) && r.Epoch < m.epoch
-	recent := r.Time >= p.usage.loggedAt && r.NextDue().Microseconds() >= m.claim.LastRanUs //mutant:stale-reading
+	dated := m.claim.OutageUs == 0 // Across an outage, the store only guesses when the owner stopped.
+	overdue := dated && r.NextDue().Microseconds() < m.claim.LastRanUs
+	recent := r.Time >= p.usage.loggedAt && !overdue //mutant:stale-reading
 	if ofThisMeeting && recent {
 		p.usage.unsettled = false
 		p.usage.Correct(r.Usage())
