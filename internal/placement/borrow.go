@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 	returnTimeout, returnSeats = 30 * time.Second, 0.8
 	// returnLoad is how far other cells' rooms may then raise the load. It is just short of borrowing again.
 	returnLoad = 0.64
+	// A room comes home from a loan that stays if its new worker would be at most homeRatio times as full. From twice, balance would take it back.
+	homeRatio = 1.5
 	// relayTime is how long a returned worker is still watched, since it relays for the last rooms that left it.
 	relayTime = 2 * time.Second
 	// lateLender is the silence after which a lender may be failing with the borrower's own workers.
@@ -105,6 +108,31 @@ func (p *Placer) spareLoans() (due []*worker) {
 		return leastUsed
 	}
 	return nil
+}
+
+// bringRoomHome takes one room from a borrowed worker that cannot go back yet. That makes space for its cell to do the same, so crossed loans unwind.
+func (p *Placer) bringRoomHome(from *worker) {
+	if from.leaving > 0 || !from.standbyPace.idle(p.now) || p.yieldsToTakeover(from) {
+		return
+	}
+	rooms := p.settled(from, settleTime, func(*room) bool { return true })
+	if len(rooms) == 0 {
+		return
+	}
+	limit := min(hotFill, homeRatio*from.fill(need{}))
+	for _, r := range []*room{rooms[0], rooms[len(rooms)-1]} { // The largest may not fit.
+		to := p.destination(r, func(w *worker) float64 {
+			if w.borrowed() || w.Avoided() || w.fill(r.soon) > limit {
+				return math.Inf(1)
+			}
+			return 0
+		})
+		if to != nil {
+			p.bind(r, to, WhyReturn)
+			return
+		}
+	}
+	from.standbyPace.spend(p.now, stuckRetry)
 }
 
 func (p *Placer) canDoWithout(loans []*worker, limit float64) bool {

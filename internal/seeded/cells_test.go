@@ -151,15 +151,15 @@ func TestBorrowedWorkersAreReturnedByTheNextLeader(t *testing.T) {
 	f.Run(time.Second)
 	f.Require(s.RoomsAway() > 0, "schedule", "nothing was borrowed")
 	f.Verdict(t)
-	f.replaceWorkers(3)
+	f.replaceWorkers(3, cellWorkers)
 	f.Run(40 * time.Second)
 	borrowed := s.term.Placer.Census().Borrowed
 	f.Require(s.RoomsAway()+f.Orphans()+borrowed == 0, "cells", "%d rooms are still away, %d have no owner, and %d workers are borrowed", s.RoomsAway(), f.Orphans(), borrowed)
 	f.Verdict(t)
 }
 
-func (f *LargeFleet) replaceWorkers(cell shardlist.Cell) {
-	for range cellWorkers {
+func (f *LargeFleet) replaceWorkers(cell shardlist.Cell, count int) {
+	for range count {
 		f.addModelWorker(cell)
 		for _, l := range f.workers[len(f.workers)-1].links {
 			l.sync()
@@ -167,9 +167,9 @@ func (f *LargeFleet) replaceWorkers(cell shardlist.Cell) {
 	}
 }
 
-// requireAllHome gives a cell its 30 s, and then as long to the cell whose space it has taken. No shard may refuse joins meanwhile.
-func (f *LargeFleet) requireAllHome() {
-	for range 80 * time.Second / (100 * ms) {
+// requireAllHome runs for a time, in which no shard may refuse joins. Each cell whose space another has taken waits its own 30 s.
+func (f *LargeFleet) requireAllHome(within time.Duration) {
+	for range within / (100 * ms) {
 		f.Run(100 * ms)
 		for _, s := range f.Shards {
 			load := s.term.Placer.Census().Load
@@ -187,24 +187,33 @@ func TestWorkersAreReturnedToLendersAtTheTargetLoad(t *testing.T) {
 	f := openCells(85)
 	f.silence(f.workersOf(2)...)
 	f.Run(3 * time.Second)
-	f.replaceWorkers(3)
+	f.replaceWorkers(3, cellWorkers)
 	f.Run(3 * time.Second)
-	f.requireAllHome()
+	f.requireAllHome(80 * time.Second)
 	f.Verdict(t)
 }
 
 // The first cell's rooms fill the second, which then borrows the first one's fresh workers.
 func TestCellsThatHaveBorrowedFromEachOtherBothStop(t *testing.T) {
 	t.Parallel()
-	f := NewCells(57, 2)
-	f.openRooms(2 * cellWorkers * roomsEach * 80 / 100)
-	f.silence(f.workersOf(0)...)
-	f.Run(3 * time.Second)
-	f.replaceWorkers(1)
-	f.Run(15 * time.Second)
-	f.Require(f.Shards[0].RoomsAway() > 0 && f.Shards[1].RoomsAway() > 0, "schedule", "the loans are not mutual")
-	f.requireAllHome()
-	f.Verdict(t)
+	for _, c := range []struct {
+		size   int
+		within time.Duration
+	}{{2, 2 * time.Minute}, {3, 2 * time.Minute}, {cellWorkers, 80 * time.Second}} {
+		size := c.size
+		f := newLargeFleet(57, 2, func(f *LargeFleet) {
+			f.addCell(1, size, cellGateways)
+			f.addCell(2, size, cellGateways)
+		})
+		f.openRooms(2 * size * roomsEach * 80 / 100)
+		f.silence(f.workers[:size]...)
+		f.Run(3 * time.Second)
+		f.replaceWorkers(1, size)
+		f.Run(15 * time.Second)
+		f.Require(f.Shards[0].RoomsAway() > 0 && f.Shards[1].RoomsAway() > 0, "schedule", "the loans of cells of %d are not mutual", size)
+		f.requireAllHome(c.within)
+		f.Verdict(t)
+	}
 }
 
 func TestVisitorsConfirmTheLossOfAWholeCell(t *testing.T) {
