@@ -44,7 +44,7 @@ These are the decisions that the rest builds on, in the order in which to read t
 - [Decisions that hold](decisions.md)
 - [A room that cannot fill its log](room-budget.md)
 - [Room versions: when a new build may write new entries](versions.md)
-- [One committed cluster version](cluster-version.md), and [version 5](version-5.md)
+- [One committed cluster version](cluster-version.md), [version 5](version-5.md) and [version 7](version-7.md)
 - [Final answers](final-answers.md), and [what an admin call is for](what-a-call-is-for.md)
 - [Replays after a crash](replays.md)
 - [Stopping an owner that cannot hear the store](zombies.md)

@@ -1,7 +1,7 @@
 # 890. Open bugs and their tests
 
 A bug that stays open has an entry in the [known issues](../../docs/known-issues.md), and should have a test that is marked as expected to fail. `git grep -e knownbug.Expect -e 'knownBug('` lists the marks.
-This table has each entry, in that page's order, and each marked test. Over half of the entries have one. A marked test fails once its bug has gone. We have not checked that the others still hold.
+This table has the entries and their marked tests. Over half of the entries have one. A marked test fails once its bug has gone. We have not checked that the others still hold.
 
 | Entry | Marked test | What else shows it, or why there is none |
 | --- | --- | --- |
@@ -36,7 +36,7 @@ This table has each entry, in that page's order, and each marked test. Over half
 | A shard that restarts whole takes nearly 3 s to return | `TestAShardServesWithinTwoSecondsOfItsQuorumHoweverLongItsLog` | |
 | An added shard depends on the older ones | `TestAnAddedShardMakesRoomsWhileAnOlderOneIsDown` | No command moves a saved room, so a test of that has nothing to call |
 | A disk from before a restore can stop a shard | `TestAnAbandonedEraStopsNoShard` | |
-| A new era leaves sessions unbilled | `TestSessionsAreBilledIfEveryDiskIsLostWithTheirOwner` | [Bug 3041](3041-a-new-era-billed-nobody.md) |
+| A new era can leave sessions unbilled | `TestSessionsAreBilledIfEveryDiskIsLostWithTheirOwner` | [Bug 3041](3041-a-new-era-billed-nobody.md) |
 | Replaced machines can run a second store | `TestMachinesThatWereReplacedBeforeDisksHadIDsRunNoStore` | |
 | An upgrade from the first version can import damage | `TestUpgradeImportsNoSharedDamageThatIsOlderThanTheLog` | |
 | Clients keep trying for ever if a lost store is founded under a new id | `TestAClientOfAStoreThatWasReplacedIsToldThatItsCallIsOver` | It is the price of what `TestAnotherClustersGatewayNeitherEndsNorSplitsACall` requires |
@@ -61,8 +61,8 @@ This table has each entry, in that page's order, and each marked test. Over half
 | A relay that hears only a replaced worker passes its packets on | `TestARelayThatIsCutOffWithTheOldOwnerShutsItOut` | |
 | A client does not return from a relay | | It needs a real client whose UDP is blocked and then let through |
 | A relay with four busy loops can give gaps | | It was seen once, in `scenarios/bench/relay-cost.yaml` |
-| A gateway's crash while `livekit-client` adds a section for a track is a rejoin | `TestACrashAsASectionIsAdded` | |
-| The Go SDK misses the packets that were on their way to it at a gateway's crash | | That SDK cannot say what it has had |
+| A resume while `livekit-client` adds a section for a track is a rejoin | `TestACrashAsASectionIsAdded` | |
+| The Go SDK can miss a reliable packet at a gateway's crash | `TestTheGoSDKGetsAPacketThatTheNetworkLostBeforeACrash` | Bug 1160 |
 | Firefox 140 can miss a reliable packet at a gateway's crash | `TestACrashDuringARetransmissionCostsUsrsctpNoPacket` | |
 | The Go SDK takes 35 s to leave a frozen gateway | | It needs that SDK and 35 s. `TestMeasureEachProcessFailing` measures the remedy |
 | New keys can be a rejoin | | Those are limits of the clients. `TestAClientThatCannotRenewItsKeysJoinsAgain` and `TestAPacketThatARestartLostForGoodIsARejoin` hold the rejoin: [bug 3042](3042-worn-keys-make-a-phone-rejoin.md) |
@@ -75,6 +75,17 @@ This table has each entry, in that page's order, and each marked test. Over half
 | Refused LiveKit joins go unseen | `TestAJoinWithABadTokenIsLogged` | Bug 4124. The missing alert has no test |
 | A room has no standby for a second after a takeover | `TestARoomHasAStandbySoonAfterATakeover` | Bug 4151. After a drain it has one, as `TestADrainsClaimBringsTheNextStandby` holds |
 | A new leader moves rooms whose people are behind a frozen gateway | `TestANewLeaderWaitsForThePeopleOfAFrozenGateway` | Bug 4153. `TestALeaderThatSawAGatewayFreezeWaitsForItsPeople` is the control |
+| A room loses its latest lock and removals | `TestALockOutlastsAnOwnerThatHasNoStandbyAndMissesTheRollCall`, `TestAMeetingsEndOutlastsAnOwnerThatIsLostWithTheDisks` | Bugs 2230 and 4562 |
+| A clean stop of a second node halts the shard | `TestACleanStopAndACrashHaltNoShardWithANodeDown` | Bug 4120 |
+| A restored first shard can make rooms twice | `TestThePresentSettingsAreNoEarlierListOfARestoredShard` | Bug 1012 |
+| Webhook ids can fall after a restore | `TestWebhookIDsRiseUnderAnOwnerWhoseSuccessorWasLostWithTheLog` | Bug 320 |
+| A bill is too low | `TestAWorkerThatForwardsOnWithNoStoreAndNoSpareIsBilledForThat` | Bug 4561. What is left of 4560 has no test |
+| A gateway's crash keeps only 2 KiB of waiting changes | `TestACrashLosesNoUpdateThatIsTooLargeForAToken` | Bug 4045 |
+| A client can get reliable packets twice | `TestNoPacketComesTwiceAfterAWholeMachineFailsInALongOutage` | Bug 4522 |
+| A gap in a client's packets is given up | `TestAPacketThatItsSDKRepeatsLateIsNotLost` | Bug 2663 |
+| A route can use an SSRC that its client has left | `TestARouteGoesOnNoSSRCThatItsClientHasLeft` | Bug 4481 |
+| The three entries on restores, and the two new ones on recordings | | None yet: bugs 4347, 4500, 4503, 4541 and 4544 |
+| One busy room holds up the others; an added shard with cells; rotations; browsers' detours; LiveKit's clients with no gateway | | None yet: bugs 4101, 4114, 4123 and 4130 to 4134 |
 
 ## The rules of encryption
 

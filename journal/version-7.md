@@ -1,0 +1,59 @@
+# Version 7, and the first search of its fixes
+
+## Closing version 6
+
+Commit 614bbe3f was released while more work on version 6 lay beside it. That work had compared its new formats with version 6, so the release would have misread them. We first read the changes of `proto`, and moved renewed keys and scalable tracks to version 7.
+
+Reading the schemas found only half of it. Models that ran both builds side by side found the rest:
+
+| Bug | What the release misread | Why the schemas did not show it |
+| --- | --- | --- |
+| 4340 | The requests of a backup | An encoding changed, and no field did |
+| 4341 | A confirmation in an ICE username | It grew from 4 digits to 10 under the same flag |
+| 4342 | A count of bytes that replaces the last | Its gate was a row of version 6 |
+| 4343 | A recording's files | A manifest has no cluster version |
+
+The gates of version 6 are deleted, with the code that let a gateway or an owner of version 5 take part. That took a letter for each recipient out of LiveKit's outbox. Some allowances for version 5's store nodes remain in `store/member`.
+`format-5-version-6.zip` and `meetings/614bbe3f.zip` were written by the release's own programs.
+
+## The search
+
+Three models tested the unreleased work, and four others each tried to break a group of fixes. They found 36 bugs, which are those from 4300 to 4348 and from 4500 on. Several were caused by the fixes: 4540, 4542, 4544 and 4545 in sound, and 4560 in bills.
+
+One checked a record of 53,871 acknowledged requests through 208 faults, and found none lost, doubled or forked. In 172 faults under media it found no index used twice and no older epoch delivered. That was before the fixes.
+
+The promises that the unreleased work added are those of the changelog's first section.
+
+## Leads that nobody has followed
+
+**The store and time**
+
+- A drain whose claim commits just as all store nodes reboot ended as `released`, with new keys for everybody. It was seen once.
+- If most disks hang, changes stay pending for 5.2 s before any is refused, where P7 says a second.
+- With each sync at 250 ms, a leader's loss refuses changes for up to a second, and a zone's loss costs up to 3.6 s of media.
+- `retention.fetch` takes history with no look at the worker's memory. Successors passed 85% of their limit, and no hard limit was played.
+- By reading, a crash can give a room to a worker that an operator has drained (`pairedWorker`).
+- After empty disks, one of six rooms with a live owner lacked one of its two people 10 s later.
+- When 30 workers were killed together on three busy cores, 36 of 108 people lacked video for over 2 s.
+
+**Restores and bills**
+
+- An app's clock that is ahead may give a backup's removal a later cutoff than a readmission after the loss.
+- Once in nine runs, a frozen leader committed and lost its term, the standby's readings were refused, and bills were 18 and 21% high.
+- A meeting that bug 4562 revives probably bills its people twice.
+
+**Media and recordings**
+
+- With 8% loss and no fault, a tile played up to 11 frames twice, about nine times in 1.5 million. It seems to restart from a cached keyframe.
+- After a crash, another track's fetched sound can have a timestamp 20 to 40 ms back in a talker slot.
+- A track's egress across a change of codec makes two files, and names only the last.
+- VP9 by WHIP in the mode S2T1 plays only keyframes, and its file is corrupt with no hole listed.
+- When the encoder lags, a change of speaker in `single` shows her picture of up to 10 s before.
+- By reading, `storeSpooled` drops a spool in silence if no batch follows the manifest.
+
+**LiveKit's clients**
+
+- `rtc-node` gave up a resume 2 s after a plain stop of its gateway under load, and lost five packets.
+- The Go SDK with one connection drops what it sends in the first 50 ms after its join.
+
+**Not played:** wrong clocks, TURN, drains in a WHIP handshake, faults of a webhook's endpoint, and most of the runbook.
