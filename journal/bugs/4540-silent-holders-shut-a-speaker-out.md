@@ -1,4 +1,4 @@
-# 4540, 4542 and 4545. Slots that waited for their talkers shut a lone speaker out
+# 4540. Slots that waited for their talkers shut a lone speaker out
 
 **Found by** a model that tested the fixes of [bug 4090](4090-the-start-of-every-phrase-was-lost.md) and [bug 4301](4301-a-murmur-took-the-speakers-slot-at-a-crash.md), which had caused these. Neither was released.
 

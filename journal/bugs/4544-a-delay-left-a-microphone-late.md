@@ -1,0 +1,13 @@
+# 4544. One spell of delay left a microphone late for the rest of a recording
+
+**Found by** a model that tested the fix of [bug 4081](4081-a-bots-sentences-were-cut.md), which had caused it. It was never released.
+
+**Showed as** sound that was still 790 ms late 22 s after a delay of 800 ms had ended. She had no camera, and never paused.
+
+**Cause.** The step in delay was taken for a pause, and only a leap in her times could take that back.
+
+**Fix.** Frames that come sooner than they did before the supposed pause take it back, by a tenth of their length each. Taking it back at once would have dropped 800 ms of speech in one piece.
+
+**Test.** `capture.TestSoundGoesBackToItsOwnTimesOnceASlowLinkHasHealed` failed before.
+
+**Left.** The false silence stays. A track's file keeps every frame, and a programme leaves out one in ten until she has caught up.
