@@ -38,5 +38,5 @@ People who are not steered cost what they did before: a gateway links to each wo
 
 **Left.** A cell that lies in one zone has its standbys there, and its rooms restart ICE if that zone is lost. A shard reaches only three cells' workers, so it refuses rooms if all three are gone, however idle the rest are.
 
-**Other clients.** At commit c6fb5cc5 we ran the tests of LiveKit's clients, agents, WHIP, WHEP and recorders on real processes in four cells, where they usually have one shard. Only the first one or two cells had a gateway.
+**Other clients.** At commit c6fb5cc5† we ran the tests of LiveKit's clients, agents, WHIP, WHEP and recorders on real processes in four cells, where they usually have one shard. Only the first one or two cells had a gateway.
 Fourteen passed, through kills, pauses and drains of workers, and crashes of gateways, relays and recorders. One more looks for its room in the first shard, and so could not run.

@@ -80,9 +80,9 @@ They were in video alone, and packets of the new epoch had come at once. We take
 - **That the gateway must notice that it hears no clients either.** The ration made that needless, and it was not built.
 - **That a ration could follow the present number of clients.** It then falls as they leave, and a third were still there after 13 s. It follows the most that there were.
 
-At commit 53080d5d, all 18 runs were within their limits again. They were calm after 2, 2 and 1 s at three times the quiet rate, and after 8, 8 and 3 s at twice, in each of three rounds.
+At commit 53080d5d†, all 18 runs were within their limits again. They were calm after 2, 2 and 1 s at three times the quiet rate, and after 8, 8 and 3 s at twice, in each of three rounds.
 
-**b198e301's clients stay at 6.8 s,** with 7,414 dials, when all servers are new (commit d6508794, one run). We counted the packets toward the gateways, of which the queue passes 12,300 a second. In the third second those clients sent
+**b198e301's clients stay at 6.8 s,** with 7,414 dials, when all servers are new (commit d6508794†, one run). We counted the packets toward the gateways, of which the queue passes 12,300 a second. In the third second those clients sent
 1,750 SYNs, 1,700 resets of dials that they had already given up, and 1,300 other packets on new connections. That is 30% of all, and without it the queue would have been shrinking. They dial whenever a pong takes 300 ms while a request waits,
 and the kernel answers a SYN before a gateway knows of it. A gateway could only drop every SYN while it suspects a jam. That would also shut out people whose own gateway has died, so we did not build it.
 

@@ -26,9 +26,9 @@ These are milliseconds, from profiles of the first build. The roofline is the cr
 
 | Build | Worker | Gateway | Store | Segments |
 | --- | --- | --- | --- | --- |
-| 8dc91d9e | 2.04, 2.23, 2.53 | 1.64, 1.76, 1.91 | 0.56, 0.55, 0.60 | 73 to 76 |
-| With our own DTLS (d2dc937d) | 1.85, 1.82, 1.98 | 1.88, 1.85, 1.97 | 0.54, 0.48, 0.52 | 73 to 75 |
-| With all below (0db073b6) | 1.79, 1.98, 1.89 | 1.51, 1.66, 1.60 | 0.70, 0.71, 0.64 | 54 |
+| 8dc91d9e† | 2.04, 2.23, 2.53 | 1.64, 1.76, 1.91 | 0.56, 0.55, 0.60 | 73 to 76 |
+| With our own DTLS (d2dc937d†) | 1.85, 1.82, 1.98 | 1.88, 1.85, 1.97 | 0.54, 0.48, 0.52 | 73 to 75 |
+| With all below (0db073b6†) | 1.79, 1.98, 1.89 | 1.51, 1.66, 1.60 | 0.70, 0.71, 0.64 | 54 |
 
 The first and last rows ran in turns. The middle one ran at the machine's slower moments, when the first took 2.3 to 2.5. The last row also has others' changes of that hour, and we did not trace why its store is dearer.
 
@@ -43,7 +43,7 @@ The first and last rows ran in turns. The middle one ran at the machine's slower
 
 | | Worker | Gateway | Segments | Ack p99, ms |
 | --- | --- | --- | --- | --- |
-| 8dc91d9e | 3.18, 3.58, 3.16, 3.02 | 3.61, 3.98, 3.55, 3.41 | 225 to 236 | 39, 75, 47, 40 |
+| 8dc91d9e† | 3.18, 3.58, 3.16, 3.02 | 3.61, 3.98, 3.55, 3.41 | 225 to 236 | 39, 75, 47, 40 |
 | News of joins lingers for up to 1 s | 2.61, 2.52, 2.31, 2.59 | 2.54, 2.55, 2.39, 2.60 | 63 to 65 | 166, 422, 48, 107 |
 | **For up to 400 ms** | 2.19, 2.36, 2.32 | 2.40, 2.61, 2.56 | 92 to 93 | 40, 58, 51 |
 

@@ -35,7 +35,7 @@ With the [request grid](request-grid.md) and the first of those fixes, the host 
 
 ## With a standby at every hand-over
 
-These three runs are of commit 53080d5d, on the same kind of machine. **None passed.** None failed a healthy worker or dropped a call, and all 811 [planted gaps](planted-gaps.md) were found.
+These three runs are of commit 53080d5d†, on the same kind of machine. **None passed.** None failed a healthy worker or dropped a call, and all 811 [planted gaps](planted-gaps.md) were found.
 
 | | First run | Second | Third | Target |
 | --- | --- | --- | --- | --- |

@@ -61,18 +61,18 @@ The test of a large fleet was only renamed for cells. The verdict on gaps had be
 | [3041](bugs/3041-a-new-era-billed-nobody.md) | A new era ended every running session with no bill | Fixed for rooms that are handed back |
 | [3042](bugs/3042-worn-keys-make-a-phone-rejoin.md) | LiveKit's clients join again when their keys wear out | Stated in the manual. The audit still reports it |
 
-The first two lay between a new mechanism and an old way for a room to change hands. The first came from one full audit, with seed 3423056270 at aae5743c, which found nothing else. Its clients lagged, so it left the time limits in doubt.
+The first two lay between a new mechanism and an old way for a room to change hands. The first came from one full audit, with seed 3423056270 at aae5743c†, which found nothing else. Its clients lagged, so it left the time limits in doubt.
 
 People with no signalling stayed dark if a drain's successor died within about a second, since a route waited for the first tick after half a second. It is now [posted on time](bugs/2750-a-zone-lost-during-a-drain.md). In seven such rounds since, with the kill 0.7 to 1.2 s after the drain, no gap passed 0.12 s.
 
 ## Two more audits
 
-Both ran on five shared cores. The growth of the store passed, with seed 2873363078 at 9352ca71.
+Both ran on five shared cores. The growth of the store passed, with seed 2873363078 at 9352ca71†.
 
 | Seed and commit | Result |
 | --- | --- |
-| 1543678794 at 431486df | Broken by bug 3042 alone |
-| 3143205413 at 2c3c8603 | **Broken, and not traced.** `history`: a room had dropped a position that was first seen 45.9 s before. That sighting came just after a loss of every gateway, so it may have been late. `P6 bystander`: two tiles waited 213 and 218 ms in a storm. Clients lagged, which left about 4,000 more gaps in doubt |
+| 1543678794 at 431486df† | Broken by bug 3042 alone |
+| 3143205413 at 2c3c8603† | **Broken, and not traced.** `history`: a room had dropped a position that was first seen 45.9 s before. That sighting came just after a loss of every gateway, so it may have been late. `P6 bystander`: two tiles waited 213 and 218 ms in a storm. Clients lagged, which left about 4,000 more gaps in doubt |
 
 ## Not tried
 

@@ -78,7 +78,7 @@ A real card replaces loopback's delivery with its driver's work, which we have n
 No machine of ours counts instructions. So we profiled the workers of three builds under one simulator, with 180 people's HD and no fault, once each on four shared cores.
 Each figure is time for every 1,000 that the same profile had in the kernel's `udp_sendmsg`, which cancels the machine's changes of speed.
 
-| | c2244db | b198e301 | 74ec1980 |
+| | c2244db | b198e301 | 74ec1980† |
 | --- | --- | --- | --- |
 | System calls on the port | 1,347 | 1,365 | 1,369 |
 | Ciphers and indexes | 271 | 279 | 285 |
@@ -90,7 +90,7 @@ Each figure is time for every 1,000 that the same profile had in the kernel's `u
 | All else | 344 | 407 | 570 |
 | **All** | **2,664** | **2,997** | **3,316** |
 
-**The cost has not been won back: it is 12% more at b198e301, and 24% at 74ec1980.** About 190 of the last column is the [readings for bills](usage.md), which are frequent only in a stay's first seconds, and so overstate a meeting's cost. Without them it is 17%.
+**The cost has not been won back: it is 12% more at b198e301, and 24% at 74ec1980†.** About 190 of the last column is the [readings for bills](usage.md), which are frequent only in a stay's first seconds, and so overstate a meeting's cost. Without them it is 17%.
 No function of ours has over 1.1% of a worker, but for the prefetches. The largest step is the inboxes, which let any core serve any room, and without which a takeover would wait for one.
 The wake-ups that [suspect a loss](slowest-percent.md) take up to 1%. We found no part whose removal would give back even half, and removed none.
 

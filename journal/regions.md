@@ -72,7 +72,7 @@ The 12 ms and 35 ms forms of a scenario differ only in `round_trip`.
 | The same, after [bug 2922](bugs/2922-a-distant-newcomer-was-failed.md) | 0 | 0 in all ten |
 | Nodes 120 ms apart are ready in 10 s, and a second of one name is refused | | Both passed ten of ten, in virtual time |
 
-The losses and the first drains ran on 0804586f, three at a time, with up to 22% of the machine's time stolen. We stopped those drains, and played them again on 0db073b6 with nothing beside them. Only two void drains lost packets.
+The losses and the first drains ran on 0804586f†, three at a time, with up to 22% of the machine's time stolen. We stopped those drains, and played them again on 0db073b6† with nothing beside them. Only two void drains lost packets.
 In no loss was a healthy worker failed, a dead one taken to be back, or a change refused. The third loss of a run often hit a region that had already lost its rooms, so the 60 losses had people in 48.
 
 - **The 1,406 ms was very probably a stall of the disk** that all nodes shared. Its logs were not kept, so we played 30 more losses, on one core, beside a program that timed a sync every 50 ms. One had the same marks: a claim after 1,033 ms, 300 more until the successors ran,
@@ -81,7 +81,7 @@ In no loss was a healthy worker failed, a dead one taken to be back, or a change
 - **The 1,503 ms was [bug 3122](bugs/3122-an-old-pause-slowed-a-redial.md),** in the clients. It takes a room that loses its standby too, and a gateway that has been silent before.
 - `far-workers.yaml` exits with `slow_drain`, since its workers are 135 ms from each other too. Its target is only that none is failed.
 
-At commit a85dada0, on two cores and once each, the losses took 435 and 848 ms, and the drains 81 and 117 with no packet lost.
+At commit a85dada0†, on two cores and once each, the losses took 435 and 848 ms, and the drains 81 and 117 with no packet lost.
 
 ## Not done
 

@@ -72,7 +72,7 @@ Six runs of that were void too, on a host that stole 11 to 23% of the time. They
 
 **A wrong guess:** that the phones starved the machine. It was 40% busy. On a quiet host the same build's generator was 7 ms late at the 99th percentile, and every promise held. So did they with the changes above, in turns, on 32 cores of an AMD EPYC:
 
-| 99th percentile, ms | 614bbe3f | 0d1a9c6d |
+| 99th percentile, ms | 614bbe3f | 0d1a9c6d† |
 | --- | --- | --- |
 | Gateway killed: gap | 52, 52, 56 | 57, 64, 52 |
 | Its slowest packet | 2,420, 1,905, 1,860 | 1,888, 1,425, 1,450 |

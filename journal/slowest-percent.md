@@ -56,9 +56,9 @@ Near publishers were asked on suspicion 387 times, of which 22 were wrong. With 
 
 ## Against the release
 
-Commits b198e301 and 45a7481d took turns on 32 cores, each under its own simulator, with no CPU stolen. Every run is listed. The release's third `mixed-storm` broke a promise, and all others passed.
+Commits b198e301 and 45a7481d† took turns on 32 cores, each under its own simulator, with no CPU stolen. Every run is listed. The release's third `mixed-storm` broke a promise, and all others passed.
 
-| Scenario | | b198e301 | 45a7481d | Target |
+| Scenario | | b198e301 | 45a7481d† | Target |
 | --- | --- | --- | --- | --- |
 | `mixed-storm` | Gap p99 | 715, 727, 709 | 444, 440, **541** | 500 |
 | | Gap p50 | 264, 253, 261 | **247, 265, 267** | 230 |
@@ -91,7 +91,7 @@ So 40 ms of the median tile's gap are queues, and the slowest of a person's thre
 That is 25 to 30 of the machine's 32 threads. A third of the successors' time is in sending, and no function of ours has more than a few percent. We could not tell how much of the wait is the successors' own, and how much the simulated clients'.
 Webinars have a fifth of the tiles and only a few cameras. In five runs of six their keyframes were captured 20 ms later than others, as forced ones are.
 
-Two designs tried to shrink the queue. They ran in turns, in a `real-storm` that was cut to 9 s. Commit efd470c5 builds both, and the next removes them.
+Two designs tried to shrink the queue. They ran in turns, in a `real-storm` that was cut to 9 s. Commit efd470c5† builds both, and the next removes them.
 
 | | Gap p50 / p99 | A tile is back after the first flight, mean | Until 90% of the bitrate, p50 |
 | --- | --- | --- | --- |
@@ -143,11 +143,11 @@ The other four had 8,856, 6,503, 9,399 and 12,434 freezes, and a gap p99 of 557 
 The whole runs had 6,680 and 6,369 freezes. So 72% are the pause itself, at 2.6 for each person, 3% follow it, and 24% are other people's or come at other times.
 No repair can bring them to 4,000. That takes a gap under the 183 ms that make a freeze, and a near person's floor with a keyframe is 200.
 
-## In turns with the last release, at cfbfa795
+## In turns with the last release, at cfbfa795†
 
 Each build ran its own simulator on 32 cores. The release's first `real-storm` was void, and its first two `mixed-storm` and last `silent-storm` failed. All of the new build's runs passed.
 
-| | b198e301 | cfbfa795 |
+| | b198e301 | cfbfa795† |
 | --- | --- | --- |
 | `real-storm`: gap p50; p99 | 312, 258, 256; 530, 372, 373 | 258, 241, 261; 358, 346, 355 |
 | Its packets for each CPU-second, in thousands | 76, 101, 99 | 85, 90, 97 |

@@ -24,7 +24,7 @@ Each machine read the kernel's counters every 50 ms. "Computing" is the time of 
 - Each person who moves needs a nomination and a first packet. A machine had about 60,000 packets a second to spare, so each takes 33 µs. A room cannot be split, so the largest room sets this term. For a zone it is an even share of the 79 machines that are left.
 - A change needs four round trips and a sync. A join needs about nine round trips, two syncs and 5 ms of computing.
 
-## The whole fleet, at 03e561a1
+## The whole fleet, at 03e561a1†
 
 The run had 600,100 people in 40,000 rooms, 5,000 joins a second for a minute, and then 210,000 changes a second. **It failed.** No change was lost or reordered, no index was used twice, and no old epoch was delivered.
 Times are milliseconds from the fault. In the three phases, "a / b / c" is when half of the successors' machines had finished, when 90% had, and when the last had. With eight machines the last two are the same.
@@ -87,13 +87,13 @@ Each row is one run, on fresh machines. The hosts differed more than the builds,
 
 | Build | Machines; cores | Withheld from the median worker's and client's machine | Verdict | Ack p99; join p99 | Five upgraded, p99 | A zone, p99 | A room of 1,500 killed, p99 | The same, paused |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 8fe54b75 | 31; 94 | 3%; 11% | Void: the tunnels took half of every machine | 1,847; 8,061 | 1,004 | 2,834 | 770 | 676 |
-| 8fe54b75 | 35; 163 | 4%; 3% | Failed: 364 `bystander_hit` | 78; 251 | 111 | 1,663 | 680 | 1,098 |
+| 8fe54b75† | 31; 94 | 3%; 11% | Void: the tunnels took half of every machine | 1,847; 8,061 | 1,004 | 2,834 | 770 | 676 |
+| 8fe54b75† | 35; 163 | 4%; 3% | Failed: 364 `bystander_hit` | 78; 251 | 111 | 1,663 | 680 | 1,098 |
 | With fewer packets, and a standby all through a drain | 35; 163 | 8%; 11% | Failed: 1,789 `bystander_hit`, 965 `unexplained_gap`, 337 `slow_drain`, 67 `refused_with_quorum`, 4 `slow_first_picture` | 171; 515 | 475 | 1,270 | 340 | 524 |
-| 49bb75c4 | 35; 163 | 6%; 5% | Failed: 2,252 `bystander_hit`, 447 `slow_drain`, 4 `refused_with_quorum`, 4 `slow_first_picture`, `slow_recovery` | 140; 408 | 590 | 2,023 | 210 | 543 |
+| 49bb75c4† | 35; 163 | 6%; 5% | Failed: 2,252 `bystander_hit`, 447 `slow_drain`, 4 `refused_with_quorum`, 4 `slow_first_picture`, `slow_recovery` | 140; 408 | 590 | 2,023 | 210 | 543 |
 | With the probes behind the nominations | 40; 157 | 8%; 12% | Failed: 6,224 `bystander_hit`, 3,281 `slow_drain`, 28 `refused_with_quorum`, 27 `unexplained_gap`, 9 `slow_first_picture`, 3 `needless_move`, 3 `slow_recovery` | 162; 641 | 521 | 4,948 | 215 | 1,536 |
-| 9352ca71 | 35; 163 | 7%; 9% | Failed: 513 `bystander_hit`, 61 `refused_with_quorum` | 451; 456 | 245 | 748 | 174 | 488 |
-| b99dfbc2 | 35; 163 | 10%; 14% | Failed: 6,084 `bystander_hit`, 826 `unexplained_gap`, 9 `slow_drain`, 4 `slow_first_picture`, 3 `slow_recovery` | 166; 760 | 105 | 2,834 | 303 | 598 |
+| 9352ca71† | 35; 163 | 7%; 9% | Failed: 513 `bystander_hit`, 61 `refused_with_quorum` | 451; 456 | 245 | 748 | 174 | 488 |
+| b99dfbc2† | 35; 163 | 10%; 14% | Failed: 6,084 `bystander_hit`, 826 `unexplained_gap`, 9 `slow_drain`, 4 `slow_first_picture`, 3 `slow_recovery` | 166; 760 | 105 | 2,834 | 303 | 598 |
 
 The fifth row's workers had four cores a machine, which is too few beside a tunnel: the machine that took the paused room was idle for 11% of the time. Its change sent a room's nominations and reports first, and its talker slots' probes up to 10 ms later. It showed no gain, and was not kept.
 
@@ -106,7 +106,7 @@ Its zone was lost 23 ms after a room of 699 had been drained into it, which is [
 
 ## The whole fleet again, at 328c88bc3
 
-This run was to show what the changes since 03e561a1 gain at full size, on the same number of machines. **It failed, and left no report,** so it gives no gaps and no verdict on loss or order.
+This run was to show what the changes since 03e561a1† gain at full size, on the same number of machines. **It failed, and left no report,** so it gives no gaps and no verdict on loss or order.
 We had allowed it 450 s. Its upgrades went on until 286 s, where the scenario ends at 235, and 37 clients' machines were still reading logs back when our limit ended them. The budget did not cover a third run.
 
 Its hosts were also far poorer. They withheld 10 to 14% from the median machine, over 20% from a third of them, and up to 63% for the whole run. One cell had already failed that day on such hosts, so we should have waited for better ones.

@@ -10,7 +10,7 @@ Such a room went to a third worker, which no client had a pair with. Somebody wh
 **Fix.** The standby that was replaced keeps its pairs for 10 s, and clients still follow it. It now gets the room if the present one cannot. The small run then had a p99 of 711 ms, and 728 at most.
 Keeping drains out of the owner's zone would move a room twice whenever an upgrade goes zone by zone.
 
-**Three more holes** still gave a p99 of 3.4 s with 5,900 people. Commit 5c857f9e closed them.
+**Three more holes** still gave a p99 of 3.4 s with 5,900 people. Commit 5c857f9e† closed them.
 
 | Hole | Fix |
 | --- | --- |

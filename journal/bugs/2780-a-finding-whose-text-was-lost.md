@@ -8,4 +8,4 @@ Six imitations of that sequence passed, and so did two more runs of the seed. A 
 We found that by reading the judge for outages that it cannot see, and then played it: SIGTERM to all three nodes for 3 s, and then the same play. On 614bbe3f that was broken at the first try, with "only 0 of 9 streams came back before the gateways woke".
 The first record is lost, so we cannot prove that this was its finding. It fits the plays and the time, and routes in the media did not exist yet, which rules out bug 2920.
 
-**The fix** is that of bug 2817, in fb4c1506. The judge no longer allows for an earlier outage at all.
+**The fix** is that of bug 2817, in fb4c1506†. The judge no longer allows for an earlier outage at all.

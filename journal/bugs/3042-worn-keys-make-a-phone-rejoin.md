@@ -1,6 +1,6 @@
 # 3042: worn keys make a LiveKit client join again
 
-**Found by** the full audit, with seed 1543678794 at 431486df. Seed 3316230684 showed it again, at the 16th move after a comparison.
+**Found by** the full audit, with seed 1543678794 at 431486df†. Seed 3316230684 showed it again, at the 16th move after a comparison.
 
 **Showed as** `livekit` broken for both standing calls, and `P6 recovery` for the phone that was being listened to. Their gateways logged "the room's owner needs new keys" at an ordinary crash of a worker.
 

@@ -1,6 +1,6 @@
 # 3140: a large lossy packet stalled a data channel after a gateway's crash
 
-**Found by** CI at dedb63e4, where `TestMessagesCommitOnceAndInOrderThroughLossAndCrashes` got 19 of 100 messages.
+**Found by** CI at dedb63e4†, where `TestMessagesCommitOnceAndInOrderThroughLossAndCrashes` got 19 of 100 messages.
 
 **Showed as** a channel that stood still for good, with no error. No message was lost or out of order. The seed that failed has no loss on its path, and failed in 6 of 660 runs with the race detector, and in none without it.
 The order of pion's goroutines decides how much of a message leaves before a crash. Fresh seeds failed about once in 2,000. We kept the packets of seven failures, and all ended alike:

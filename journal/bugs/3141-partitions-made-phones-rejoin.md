@@ -1,6 +1,6 @@
 # 3141: two partitions made LiveKit's clients join again
 
-**Found by** a model that ran the audit with `--hosts` at dedb63e4, seed 801023118. lantern's own clients kept their calls through both plays.
+**Found by** a model that ran the audit with `--hosts` at dedb63e4†, seed 801023118. lantern's own clients kept their calls through both plays.
 
 ## A resume at a gateway that was cut off
 

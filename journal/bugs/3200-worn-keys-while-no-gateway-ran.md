@@ -1,6 +1,6 @@
 # 3200. A crash found keys worn out while no gateway ran
 
-**Found by** the full audit, with seed 3316230684 at dedb63e4. **The audit's mistake is fixed. The limit behind it is open.**
+**Found by** the full audit, with seed 3316230684 at dedb63e4†. **The audit's mistake is fixed. The limit behind it is open.**
 
 **Showed as** 8 `P6 recovery`: gaps of 2.1 to 2.9 s in two rooms, after the second of two workers was paused while every gateway was dead.
 
@@ -17,7 +17,7 @@ These 8 ended before the handshake, as a gap does when its viewer leaves or its 
 Somebody now counts as without keys from the claim until her next handshake, and only if the limits allowed that claim to drop them and her route says that it did. A needless handshake, which used to excuse its gap, no longer does.
 `TestSomebodyNeedsAGatewayFromTheLossOfHerKeysUntilHerHandshake` has the cases. The run's record was not kept, so it has not been judged again.
 
-That excuse had earlier been widened from 2 s to 4 s after the gateways' return, in 1d6b4197.
+That excuse had earlier been widened from 2 s to 4 s after the gateways' return, in 1d6b4197†.
 
 **The limit.** It takes a restart of most store nodes, 15 moves of one call, and then a crash while no gateway is reachable. We weighed these and built none:
 

@@ -1,6 +1,6 @@
 # 3202. A zone that is lost at a drain's claim
 
-**Found by** one cell on 35 machines, at b99dfbc2. **It is open.** It is what [2750](2750-a-zone-lost-during-a-drain.md) left.
+**Found by** one cell on 35 machines, at b99dfbc2†. **It is open.** It is what [2750](2750-a-zone-lost-during-a-drain.md) left.
 
 **Showed as** a gap p99 of 2,834 ms for the loss of a zone, through one room of 699 people. Those behind that zone's gateways waited 3 to 4 s.
 

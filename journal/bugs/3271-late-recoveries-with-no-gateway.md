@@ -4,15 +4,15 @@
 
 | Commit | `bin/audit` | Seed | Verdict |
 | --- | --- | --- | --- |
-| 12a96e00 | With no option | 563263016, 3607949195, 4076035982 and 3423056270 | Passed |
-| 12a96e00 | `--hosts` | 1761325177 | Passed |
-| 6f7dd729 | With no option | 3423056270 | Passed |
-| 6f7dd729 | With no option | 1786045537 | **Broken:** 23 `P6 recovery`, of up to 3.1 s |
-| 6f7dd729 | With no option | 3401386571 | **Broken:** 4 `P6 recovery`, of up to 3.2 s |
-| 6f7dd729 | `--hosts` | 1494563969 | **Broken:** only 63 of 113 streams came back before the gateways woke |
-| 6f7dd729 | With no option | 2189653185 | **Broken:** a worker was still running 20 s after SIGTERM |
+| 12a96e00† | With no option | 563263016, 3607949195, 4076035982 and 3423056270 | Passed |
+| 12a96e00† | `--hosts` | 1761325177 | Passed |
+| 6f7dd729† | With no option | 3423056270 | Passed |
+| 6f7dd729† | With no option | 1786045537 | **Broken:** 23 `P6 recovery`, of up to 3.1 s |
+| 6f7dd729† | With no option | 3401386571 | **Broken:** 4 `P6 recovery`, of up to 3.2 s |
+| 6f7dd729† | `--hosts` | 1494563969 | **Broken:** only 63 of 113 streams came back before the gateways woke |
+| 6f7dd729† | With no option | 2189653185 | **Broken:** a worker was still running 20 s after SIGTERM |
 
-`--growth` passed at 6f7dd729, with seed 2675964606. The two commits differ only in two fields of a drain's state, which concern late repairs of video. Sound was late too, so we put the difference down to the seeds.
+`--growth` passed at 6f7dd729†, with seed 2675964606. The two commits differ only in two fields of a drain's state, which concern late repairs of video. Sound was late too, so we put the difference down to the seeds.
 
 ## Three late recoveries
 

@@ -6,6 +6,8 @@
 
 **Fix,** in the checker. It excuses such a rejoin only if she has just woken from over 30 s of sleep, and her old connection stayed open for over 20 s of that. We did not give the seeded gateway the timeout, since that would take the latest copies of joins out of every schedule.
 
+**Checked** by a model that did not write it. The excuse applied once in 120 seeds. With history dropped at every snapshot, the old and the new checker failed the same two seeds. It notes that the excuse does not look at the rejoin's reason, and grows if `feedLag` shrinks.
+
 **Left.** In seed 212 it is her gateway's link to the worker that is held up for a minute, and that still fails. She is told of the hole, as P2 allows. Whether a real worker would have dropped that link in time is not traced.
 
 **Cost.** None to the product.

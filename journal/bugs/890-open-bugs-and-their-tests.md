@@ -84,6 +84,7 @@ This table has the entries and their marked tests. Over half of the entries have
 | A client can get reliable packets twice | `TestNoPacketComesTwiceAfterAWholeMachineFailsInALongOutage` | Bug 4522 |
 | A gap in a client's packets is given up | `TestAPacketThatItsSDKRepeatsLateIsNotLost` | Bug 2663 |
 | A route can use an SSRC that its client has left | `TestARouteGoesOnNoSSRCThatItsClientHasLeft` | Bug 4481 |
+| Somebody who sleeps for a minute must join again | | Seed 212 of `TestRandomSchedulesOfPolicies` shows it, until the draws next change: bug 4391 |
 | The three entries on restores, and the two new ones on recordings | | None yet: bugs 4347, 4500, 4503, 4541 and 4544 |
 | One busy room holds up the others; an added shard with cells; rotations; browsers' detours; LiveKit's clients with no gateway | | None yet: bugs 4101, 4114, 4123 and 4130 to 4134 |
 
