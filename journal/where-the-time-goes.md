@@ -8,6 +8,8 @@ One cell and its clients fill a machine of 32 cores, so [those runs](one-cell.md
 2. **Do ten cells behave as one does, with 600,000 people and 5,000 joins a second?** Only the whole of it has ten shards that borrow from each other, and sixty gateways with links to all of them.
 3. **Which phase of a crash is furthest from its limit, and who is last?** The report now has each successor's phases for this.
 4. **Are a cell's bystanders spared once [a collection no longer stops the loops](bugs/3270-a-postponed-collection-stops-the-loops.md)?** On one machine the generator's own stalls hide that.
+5. **Who is still last in one cell, and does each fix of a tail show there?** Only separate machines have the bursts that a network drops. One cell of 35 machines answers it, and the whole fleet follows only if a cell passes.
+6. **What gives way first when one cell is pushed** with more people, more media, large rooms with media, slow disks, or two faults together?
 
 ## Method
 
