@@ -200,6 +200,7 @@ func (c *coordinator) judge(servers *cluster.Cluster, faults *injector, report *
 	report.fill(summary.Report(c.Scenario, timeline), usages, c.Scenario.Duration)
 	report.Hosts = reportHosts(c.Hosts, servers, usages)
 	report.blameThefts()
+	report.nameGateways(servers.Processes(cluster.Gateway))
 	return context.Cause(c.ctx)
 }
 

@@ -91,9 +91,21 @@ func (r *Report) writeIncidents(w io.Writer) {
 		say(w, "\nThe gaps that hit most people together:")
 	}
 	for _, i := range r.Incidents[:min(len(r.Incidents), incidentsShown)] {
-		say(w, "  %7.2fs  %s on %s: %d people behind %d gateways, up to %.0f ms%s",
-			i.AtMs/1000, i.Kind, strings.Join(i.Workers, " then "), i.People, len(i.Gateways), i.LongestMs, circumstances(i))
+		say(w, "  %7.2fs  %s on %s: %d people (%s) in %s behind %d gateways, up to %.0f ms%s",
+			i.AtMs/1000, i.Kind, strings.Join(i.Workers, " then "), i.People, streams(i), rooms(i), len(i.Gateways), i.LongestMs, circumstances(i))
 	}
+}
+
+func streams(i *check.Incident) string {
+	return fmt.Sprintf("%d audio, %d video, %d without media", i.Streams[check.Audio], i.Streams[check.Video], i.Streams[check.NoMedia])
+}
+
+func rooms(i *check.Incident) string {
+	text := fmt.Sprintf("%s (of %d)", i.Rooms[0].Name, i.Rooms[0].Size)
+	if i.RoomCount > 1 {
+		text += fmt.Sprintf(" and %d more rooms", i.RoomCount-1)
+	}
+	return text
 }
 
 func circumstances(i *check.Incident) (text string) {

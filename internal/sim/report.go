@@ -78,6 +78,8 @@ func (r *Report) Summary() string {
 		r.writeFigures(table)
 		r.writeFaults(table)
 		_ = table.Flush()
+		r.writeSlowSeconds(&text)
+		r.writeLastPeople(&text)
 		r.writeViolations(&text)
 		r.writeIncidents(&text)
 	}
@@ -126,6 +128,9 @@ func (r *Report) writeFigures(w io.Writer) {
 		r.PacketsPerS, 100*r.DeliveryRatio, 100*r.UsableRatio, r.KeyframesPerS, r.PacketsPerCPU)
 	say(w, "  changes\t%.0f/s of %.0f/s offered; %d changes and %d joins refused",
 		r.ChangesPerS, r.ChangesOfferedPerS, r.ChangesRefused, r.JoinsRefused)
+	for _, refused := range r.Refusals {
+		say(w, "  refused\t%d %ss as %s from %.1fs to %.1fs: %s", refused.Count, refused.Request, refused.Code, refused.FirstMs/1000, refused.LastMs/1000, refused.Example)
+	}
 	say(w, "  frozen\t%.1f person-seconds in gaps of over 100 ms", r.FrozenS)
 	say(w, "  freezes\t%d, which %d people saw", r.Freezes, r.FrozenPeople)
 	if r.PausedTileS > 0 {
@@ -148,7 +153,7 @@ func (r *Report) writeFigures(w io.Writer) {
 	if r.DiscountedRatio > 0 {
 		say(w, "  controls\tthe machines took %.2f%% of the people's time", 100*r.DiscountedRatio)
 	}
-	say(w, "\nIn milliseconds\tcount\tp50\tp99\tp99.9\tmax\t")
+	say(w, "\nIn milliseconds\tcount\tp50\tp90\tp99\tp99.9\tmax\t")
 	writeDistribution(w, "join", r.Join)
 	writeDistribution(w, "change acknowledged", r.ChangeAck)
 	if len(r.Faults) > 0 {
@@ -167,7 +172,7 @@ func (r *Report) writeFaults(w io.Writer) {
 	pools := slices.DeleteFunc(slices.Clone(r.Pooled), func(p check.Pooled) bool { return p.Faults < many })
 	for _, f := range r.Faults {
 		if len(f.Hit) == 0 {
-			say(w, "%s %s\t\t\t\t\t\tHIT NOTHING", f.Do, f.Target)
+			say(w, "%s %s\t\t\t\t\t\t\tHIT NOTHING", f.Do, f.Target)
 		} else if !slices.ContainsFunc(pools, func(p check.Pooled) bool { return p.Do == f.Do && p.Target == f.Target }) {
 			writeFault(w, f, fmt.Sprintf("at %.2fs on %s", f.AtMs/1000, list(f.Hit)))
 		}
@@ -179,7 +184,7 @@ func (r *Report) writeFaults(w io.Writer) {
 }
 
 func writeFault(w io.Writer, f check.FaultReport, when string) {
-	say(w, "%s %s\t\t\t\t\t\t%s: %d people affected, %d packets lost, %d keyframes",
+	say(w, "%s %s\t\t\t\t\t\t\t%s: %d people affected, %d packets lost, %d keyframes",
 		f.Do, f.Target, when, f.Affected, f.LostPackets, f.Keyframes)
 	writeDistribution(w, "gap", f.Gap)
 	writeDistribution(w, "audio gap", f.AudioGap)
@@ -203,7 +208,7 @@ func writeExperience(w io.Writer, e check.Experience) {
 
 func writeDistribution(w io.Writer, name string, d check.Distribution) {
 	if d.Count > 0 {
-		say(w, "  %s\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t", name, d.Count, d.P50, d.P99, d.P999, d.Max)
+		say(w, "  %s\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t", name, d.Count, d.P50, d.P90, d.P99, d.P999, d.Max)
 	}
 }
 

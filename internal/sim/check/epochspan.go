@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/sim/scenario"
@@ -31,6 +32,14 @@ func (t *epochSpan) known() time.Duration {
 	return t.noticed
 }
 
+// causeName is empty if the claim was not read.
+func (t *epochSpan) causeName() string {
+	if t.cause == logpb.Claim_CAUSE_UNSPECIFIED {
+		return ""
+	}
+	return strings.ToLower(strings.TrimPrefix(t.cause.String(), "CAUSE_"))
+}
+
 // epochSpans are in order of epoch.
 type epochSpans []*epochSpan
 
@@ -49,6 +58,19 @@ func (ts epochSpans) newest() *epochSpan {
 		return &epochSpan{}
 	}
 	return ts[len(ts)-1]
+}
+
+// across returns the epoch span in force as a span began, or else the first, and the last that began during it, or nil.
+func (ts epochSpans) across(s Span) (before, last *epochSpan) {
+	before = &epochSpan{}
+	for i, t := range ts {
+		if i == 0 || t.since() < s.From {
+			before = t
+		} else if t.since() <= s.To {
+			last = t
+		}
+	}
+	return before, last
 }
 
 // injection is a fault's hit on a room's owner.

@@ -54,6 +54,26 @@ func (g gap) String() string {
 
 func (g gap) audio() bool { return g.slot == audioSlot }
 
+// Stream is the kind of track that a gap was on.
+type Stream string
+
+// The gap of somebody with NoMedia is her wait for the new owner's first packet.
+const (
+	Audio   Stream = "audio"
+	Video   Stream = "video"
+	NoMedia Stream = "none"
+)
+
+func (g gap) stream() Stream {
+	switch g.slot {
+	case audioSlot:
+		return Audio
+	case noSlot:
+		return NoMedia
+	}
+	return Video
+}
+
 // gaps are one participant's.
 type gaps struct {
 	all     []gap

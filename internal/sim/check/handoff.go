@@ -13,6 +13,8 @@ type handoff struct {
 	noticed, answered, heard, shown time.Duration
 	// owner is the address that answered.
 	owner netip.AddrPort
+	// pair has the checks that had come from that address by then.
+	pair pair
 	// stayed says that the epoch attached it as the participant that it was.
 	stayed bool
 }
@@ -42,7 +44,9 @@ func (p *Participant) since(epoch uint64) handoff {
 	for _, h := range p.handoffs {
 		if h.epoch >= epoch {
 			first.noticed = min(first.noticed, h.noticed)
-			first.answered = min(first.answered, h.answered)
+			if h.answered < first.answered {
+				first.answered, first.pair = h.answered, h.pair
+			}
 			first.heard = min(first.heard, h.heard)
 			first.shown = min(first.shown, h.shown)
 		}
@@ -54,6 +58,9 @@ func (p *Participant) since(epoch uint64) handoff {
 func (p *Participant) Answered(epoch uint64, owner netip.AddrPort, now time.Duration) {
 	p.control(func() {
 		h := p.handoff(epoch)
+		if h.answered == Never {
+			h.pair = p.pairs[owner]
+		}
 		h.answered, h.owner = min(h.answered, now), owner
 		// An owner that is checked sends its first report just ahead of its answer.
 		if p.lastHeard.from == owner && p.lastHeard.at >= h.noticed {

@@ -30,12 +30,15 @@ type Distribution struct {
 }
 
 // Add counts one duration. A negative one counts as 0.
-func (h *Histogram) Add(d time.Duration) {
+func (h *Histogram) Add(d time.Duration) { h.addRounded(d, precision) }
+
+// addRounded keeps some leading bits of a duration.
+func (h *Histogram) addRounded(d time.Duration, kept int) {
 	if h.Counts == nil {
 		h.Counts = map[uint64]uint64{}
 	}
 	micros := uint64(max(0, d.Microseconds()))
-	h.Counts[micros|(1<<max(0, bits.Len64(micros)-precision)-1)]++
+	h.Counts[micros|(1<<max(0, bits.Len64(micros)-kept)-1)]++
 	h.Max = max(h.Max, d)
 }
 

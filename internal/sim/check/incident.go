@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// incidentsKept bounds the incidents in a report.
-const incidentsKept = 200
+// incidentsKept bounds the incidents in a report, and roomsKept the rooms that each names.
+const incidentsKept, roomsKept = 200, 10
 
 // Incident groups the overlong gaps that began in the same second on the same
 // workers. In a large run, thousands of violations usually come from a few.
@@ -30,6 +30,18 @@ type Incident struct {
 	// Gateways counts the people by the URL of their gateway, and Hosts by the index of the host that played them.
 	Gateways map[string]int `json:"gateways"`
 	Hosts    map[int]int    `json:"hosts"`
+	// Streams counts them by the kind of track that stopped.
+	Streams map[Stream]int `json:"streams"`
+	// RoomCount is how many rooms they were in. A report's Rooms has only those with most of them, in that order.
+	RoomCount int            `json:"room_count"`
+	Rooms     []IncidentRoom `json:"rooms"`
+}
+
+// IncidentRoom is a room's part in an Incident.
+type IncidentRoom struct {
+	Name   string `json:"name"`
+	Size   int    `json:"size"`
+	People int    `json:"people"`
 }
 
 // incidents are a Summary's, by a key that is the same for those that belong together.
@@ -44,18 +56,22 @@ func (is *incidents) add(more Incident) {
 	i.AtMs, i.LongestMs = min(i.AtMs, more.AtMs), max(i.LongestMs, more.LongestMs)
 	i.People += more.People
 	i.Stalled += more.Stalled
-	for url, n := range more.Gateways {
-		put(&i.Gateways, url, i.Gateways[url]+n)
-	}
-	for host, n := range more.Hosts {
-		put(&i.Hosts, host, i.Hosts[host]+n)
+	addCounts(&i.Gateways, more.Gateways)
+	addCounts(&i.Hosts, more.Hosts)
+	addCounts(&i.Streams, more.Streams)
+	for _, room := range more.Rooms {
+		// A room's people are all added before the next room's.
+		if last := len(i.Rooms) - 1; last >= 0 && i.Rooms[last].Name == room.Name {
+			i.Rooms[last].People += room.People
+		} else {
+			i.Rooms, i.RoomCount = append(i.Rooms, room), i.RoomCount+1
+		}
 	}
 }
 
-// PlayedOn notes which host played all of a summary's people. It comes before summaries are merged.
-func (s *Summary) PlayedOn(host int) {
-	for _, i := range s.Incidents {
-		i.Hosts = map[int]int{host: i.People}
+func addCounts[K comparable](sum *map[K]int, more map[K]int) {
+	for key, n := range more {
+		put(sum, key, (*sum)[key]+n)
 	}
 }
 
@@ -64,6 +80,10 @@ func (is incidents) largest() []*Incident {
 	all := slices.SortedFunc(maps.Values(is), func(a, b *Incident) int {
 		return cmp.Or(b.People-a.People, cmp.Compare(a.AtMs, b.AtMs))
 	})
+	for _, i := range all {
+		slices.SortFunc(i.Rooms, func(a, b IncidentRoom) int { return cmp.Or(b.People-a.People, cmp.Compare(a.Name, b.Name)) })
+		i.Rooms = i.Rooms[:min(len(i.Rooms), roomsKept)]
+	}
 	return all[:min(len(all), incidentsKept)]
 }
 

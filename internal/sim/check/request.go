@@ -176,17 +176,9 @@ func (t *trial) travel(r *Request) time.Duration {
 func (t *trial) countRequest(r *Request) {
 	n := &t.group.Counts
 	if r.outcome == refused {
-		t.count(r.decided, Tick{Refused: 1})
-	}
-	switch {
-	case r.join && r.outcome == refused:
-		n[joinsRefused]++
-	case r.message && r.outcome == refused:
-		n[messagesRefused]++
-	case r.message && r.outcome == acknowledged:
+		t.countRefusal(r)
+	} else if r.message && r.outcome == acknowledged {
 		n[messagesAccepted]++
-	case r.outcome == refused:
-		n[changesRefused]++
 	}
 	if r.join || r.message || !t.measured.Contains(r.due) {
 		return
@@ -201,6 +193,7 @@ func (t *trial) countRequest(r *Request) {
 	}
 	if r.outcome == acknowledged {
 		t.group.ChangeAck.Add(r.decided - r.due)
+		t.second(r.due).ChangeAck.addRounded(r.decided-r.due, secondPrecision)
 		if !slices.ContainsFunc(t.timeline.Faults, func(f Fault) bool { return f.window().touches(Span{r.due, r.decided}) }) {
 			t.group.CalmAck.Add(r.decided - r.due)
 		}

@@ -128,7 +128,8 @@ func (r *Run) Judge(timeline Timeline) *Summary {
 	timeline = timeline.shifted(r.Measured().From)
 	summary := r.judge(timeline)
 	timeline.Late = Lateness{}
-	summary.Raw = r.judge(timeline)
+	raw := r.judge(timeline)
+	summary.Raw = &Summary{Groups: raw.Groups, Findings: raw.Findings, Misjudged: raw.Misjudged}
 	return summary
 }
 
