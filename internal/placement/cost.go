@@ -133,7 +133,7 @@ func (p *Placer) measure(w *worker, rest sample, load func(*room) (_ sample, rec
 	inUnits := func(s sample) sample { return sample{s.cost * w.capacity.cost, s.traffic * w.capacity.cost} }
 	w.rest.add(inUnits(rest), 0, w.elsewhere, weight)
 	for _, r := range w.rooms {
-		if r.previous == nil || p.now.Sub(r.claimed) >= recoveryTime {
+		if recovering := r.previous != nil && p.now.Sub(r.claimed) < recoveryTime; !recovering || weight == 1 {
 			p.change(r, func() {
 				s, receivers := load(r)
 				r.measurement.add(inUnits(s), receivers, int(r.Participants), weight)
@@ -189,7 +189,11 @@ func (p *Placer) observe(now time.Time, view []health.Observation) {
 // take brings a worker up to date with an observation, and adds it if it is new.
 func (p *Placer) take(o health.Observation) *worker {
 	w := p.worker(o.ID)
+	isNew := w.Hello == nil
 	w.Observe(o)
+	if isNew && o.Hello != nil {
+		w.recallPile()
+	}
 	p.applyCordon(w)
 	p.followHeartbeat(w)
 	return w

@@ -3,11 +3,12 @@ package placement
 import (
 	"time"
 
+	"github.com/lanternwork/lantern/internal/spell"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// A Placer lasts one term. What it has learned from crashes goes into the claims
-// that it asks for, and the next leader reads it back from each room's newest claim.
+// A Placer lasts one term. What it has learned from crashes, and why it moved a room, go into the claims
+// that it asks for, and the next leader reads them back from each room's newest claim.
 
 // crashes returns what the room's next claim must record, or nil if there is nothing.
 func (p *Placer) crashes(r *room) *logpb.Crashes {
@@ -31,4 +32,38 @@ func (p *Placer) recall(r *room, claim *logpb.Claim) {
 		p.quarantine[r] = struct{}{}
 	}
 	p.Health.Recall(claim.GetPrevious().GetId(), r.claimed, time.Duration(c.GetProbationMs())*time.Millisecond)
+}
+
+// remember notes a move whose reason holds back later ones.
+func (p *Placer) remember(r *room, why string, at time.Time) {
+	switch why {
+	case WhyDrain:
+		p.lastDrain = spell.Later(p.lastDrain, at)
+	case WhyBalance:
+		r.balancedAt = at
+		if r.previous != nil {
+			r.previous.shedAt = spell.Later(r.previous.shedAt, at)
+		}
+	case WhyUnreachable, WhyImpaired:
+		r.troubledAt = at
+	}
+}
+
+// recallMove restores what the last leader knew of the move that brought a room to its owner.
+func (p *Placer) recallMove(r *room, claim *logpb.Claim) {
+	if i, found := p.find(claim.GetPrevious().GetId()); found {
+		r.previous = p.workers[i]
+	}
+	p.remember(r, claim.GetWhy(), r.claimed)
+	if claim.GetWhy() == WhyUnreachable {
+		r.avoids, r.rescuedAt, r.rescueWait = r.previous, r.claimed, firstRescueWait
+	}
+	r.takenOver = claim.GetCause() == logpb.Claim_CAUSE_FAILED
+	if r.takenOver && !r.Ended {
+		p.stormAt = spell.Later(p.stormAt, r.claimed)
+	}
+	// The store keeps no time for a standby that replaced none. Its people may have yet to hear of one that may be recent.
+	if p.now.Sub(spell.Later(r.claimed, r.formerSince)) < GatewayLeftWithin {
+		r.standbySince = p.now
+	}
 }

@@ -31,7 +31,7 @@ func (f *fleet) electAfter(outage time.Duration) {
 	})
 	for _, move := range f.moves {
 		commit(move.at, func() {
-			batch.PutClaim(move.Room, &logpb.Claim{Owner: move.To, Cause: move.Cause, Crashes: move.Crashes})
+			batch.PutClaim(move.Room, &logpb.Claim{Owner: move.To, Cause: move.Cause, Crashes: move.Crashes, Why: move.Why})
 		})
 	}
 	commit(f.time, func() {

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/spell"
@@ -26,6 +27,20 @@ func (w *worker) noteTakeover(now time.Time) {
 		if w.takenYoung >= pileRooms {
 			w.piledUntil = now.Add(pileLasts)
 		}
+	}
+}
+
+// recallPile counts the takeovers of earlier terms, once the worker has said when it started.
+func (w *worker) recallPile() {
+	var times []time.Time
+	for _, r := range w.rooms {
+		if r.takenOver {
+			times = append(times, r.claimed)
+		}
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	for _, at := range times {
+		w.noteTakeover(at)
 	}
 }
 

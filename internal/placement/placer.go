@@ -159,6 +159,9 @@ func New(now time.Time, table *roomlog.Table, outage time.Duration) *Placer {
 		}
 		p.assign(r, owner)
 	}
+	for stored := range table.Rooms() { // The worker that a room has left may be known only by a later room.
+		p.recallMove(p.rooms[stored.Name], stored.Claim)
+	}
 	for _, d := range header.Draining {
 		if isCordon(d.ID) {
 			p.cordon(d.ID, true)
@@ -353,13 +356,11 @@ func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) 
 		move.Released = p.now.Sub(r.releasedAt)
 	}
 	p.plan.Moves = append(p.plan.Moves, move)
-	if health.FromClients(why) {
-		r.troubledAt = p.now
-	}
-	if cause == logpb.Claim_CAUSE_FAILED {
+	r.previous, r.takenOver = r.owner, cause == logpb.Claim_CAUSE_FAILED
+	p.remember(r, why, p.now)
+	if r.takenOver {
 		to.noteTakeover(p.now)
 	}
-	r.previous = r.owner
 	if to == r.standby {
 		p.setStandby(r, nil)
 	}

@@ -51,8 +51,9 @@ type room struct {
 	claimed    time.Time
 	released   bool
 	releasedAt time.Time
-	// previous had the room before its owner, in this term.
-	previous *worker
+	// previous had the room before its owner, and is nil if the placer does not know it. TakenOver means that it failed.
+	previous  *worker
+	takenOver bool
 	// preloaded is the successor that was asked to load the room when its owner became a suspect.
 	preloaded *worker
 	// standby was chosen at standbySince.

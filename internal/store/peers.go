@@ -95,6 +95,18 @@ func (ps *peers) hellos() (all []*clusterpb.Hello) {
 	return all
 }
 
+// gateways returns the links of gateways, silent ones included.
+func (ps *peers) gateways() (all []*lead.Peer) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	for p := range ps.all {
+		if p.Hello.GetGateway() != "" {
+			all = append(all, &p.Peer)
+		}
+	}
+	return all
+}
+
 // check returns the reason to refuse a process, or nil.
 func (ps *peers) check(hello *clusterpb.Hello) error {
 	header := cmp.Or(ps.header.Load(), &roomlog.Header{})

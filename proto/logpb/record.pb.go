@@ -153,6 +153,8 @@ type Claim struct {
 	PreviousEpoch uint64 `protobuf:"varint,6,opt,name=previous_epoch,json=previousEpoch,proto3" json:"previous_epoch,omitempty"`
 	// Unset for most claims.
 	Crashes *Crashes `protobuf:"bytes,7,opt,name=crashes,proto3" json:"crashes,omitempty"`
+	// The reason for a planned move, as the store's log gives it. Only the next leader reads it.
+	Why string `protobuf:"bytes,910,opt,name=why,proto3" json:"why,omitempty"`
 	// If the previous owner has died or fallen silent: how long before time_us it was last known to run, at least 1. From version 4.
 	SilenceUs uint64 `protobuf:"varint,150,opt,name=silence_us,json=silenceUs,proto3" json:"silence_us,omitempty"`
 	// If that owner was not heard after an outage, in which it may have died: how long before time_us the outage began.
@@ -251,6 +253,13 @@ func (x *Claim) GetCrashes() *Crashes {
 		return x.Crashes
 	}
 	return nil
+}
+
+func (x *Claim) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
 }
 
 func (x *Claim) GetSilenceUs() uint64 {
@@ -761,7 +770,7 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\x12logpb/record.proto\x12\vlantern.log\"H\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12(\n" +
-	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\x92\x05\n" +
+	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\xa5\x05\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.lantern.log.Claim.CauseR\x05cause\x12)\n" +
@@ -769,7 +778,8 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\bprevious\x18\x04 \x01(\v2\x13.lantern.log.WorkerR\bprevious\x12\x17\n" +
 	"\atime_us\x18\x05 \x01(\x03R\x06timeUs\x12%\n" +
 	"\x0eprevious_epoch\x18\x06 \x01(\x04R\rpreviousEpoch\x12.\n" +
-	"\acrashes\x18\a \x01(\v2\x14.lantern.log.CrashesR\acrashes\x12\x1e\n" +
+	"\acrashes\x18\a \x01(\v2\x14.lantern.log.CrashesR\acrashes\x12\x11\n" +
+	"\x03why\x18\x8e\a \x01(\tR\x03why\x12\x1e\n" +
 	"\n" +
 	"silence_us\x18\x96\x01 \x01(\x04R\tsilenceUs\x12\x1c\n" +
 	"\toutage_us\x18\xbc\x05 \x01(\x04R\boutageUs\x12\x1f\n" +

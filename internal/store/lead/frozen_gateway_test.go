@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/placement"
 )
 
@@ -40,8 +39,7 @@ func TestALeaderThatSawAGatewayFreezeWaitsForItsPeople(t *testing.T) {
 	drainBehindAFrozenGateway(t, func(*service) {})
 }
 
-// Bug 4153. A term knows only of the gateways that have linked to it.
+// Bug 4153. The gateway has a link to the new leader's node, but never greets the term.
 func TestANewLeaderWaitsForThePeopleOfAFrozenGateway(t *testing.T) {
-	knownbug.Expect(t, "people behind a frozen gateway")
 	drainBehindAFrozenGateway(t, (*service).elect)
 }

@@ -59,9 +59,14 @@ const gatewayLate = 750 * time.Millisecond
 
 // silentGateway returns when a gateway that is late, and may still have people, was last heard. It is the earliest such time, or zero.
 func (t *Term) silentGateway() (heard time.Time) {
-	for _, gateway := range t.directory.gateways {
+	gateways := t.directory.gateways
+	if t.Placer.Health.Age() < placement.GatewayLeftWithin { // One that froze before the term has sent no Sync.
+		gateways = slices.Concat(gateways, t.cfg.Gateways)
+	}
+	for _, gateway := range gateways {
 		silence := t.now.Sub(gateway.heard)
-		if silence >= gatewayLate && silence < placement.GatewayLeftWithin && (heard.IsZero() || gateway.heard.Before(heard)) {
+		mayHavePeople := !gateway.gone() && silence < placement.GatewayLeftWithin
+		if silence >= gatewayLate && mayHavePeople && (heard.IsZero() || gateway.heard.Before(heard)) {
 			heard = gateway.heard
 		}
 	}

@@ -106,6 +106,9 @@ func (t *Term) claim(move placement.Move, loaded uint64) {
 	t.alertStandby(move.Room)
 	claim := &logpb.Claim{Owner: move.To, Cause: move.Cause, Crashes: move.Crashes, Lineage: t.cfg.Lineage}
 	claim.NoMeeting, claim.Admitted = move.Cause == logpb.Claim_CAUSE_CREATED, move.Why == placement.WhyCreated
+	if move.Cause == logpb.Claim_CAUSE_DRAINED {
+		claim.Why = move.Why
+	}
 	if move.Cause == logpb.Claim_CAUSE_FAILED {
 		silence, led := r.silenceOf(t.pendingBatch.Holder(move.Room).GetOwner()), t.now.Sub(t.woke)
 		claim.SilenceUs = uint64(silence.Microseconds())

@@ -28,6 +28,8 @@ type service struct {
 	refreshes []string
 	// inFlight has the batches that are sealed and not yet committed.
 	inFlight [][]byte
+	// gateways has their links, which outlast a term.
+	gateways []*Peer
 }
 
 type recorder struct {
@@ -127,7 +129,7 @@ func newService(t testing.TB) *service {
 }
 
 func (s *service) elect() {
-	s.term = New(s.now, s.table, Config{Retention: time.Minute})
+	s.term = New(s.now, s.table, Config{Retention: time.Minute, Gateways: s.gateways})
 	s.term.Begin(s.now, s.now.UnixMicro())
 }
 
@@ -181,7 +183,8 @@ func (s *service) worker() *Peer {
 }
 
 func (s *service) gateway(name string) *Peer {
-	return &Peer{Link: recorder{s, name}, Hello: &clusterpb.Hello{Gateway: name}}
+	s.gateways = append(s.gateways, &Peer{Link: recorder{s, name}, Hello: &clusterpb.Hello{Gateway: name}})
+	return s.gateways[len(s.gateways)-1]
 }
 
 func (s *service) sync(from *Peer, holdings ...*clusterpb.Holding) {
