@@ -9,8 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lanternwork/lantern/internal/cluster"
-	"github.com/lanternwork/lantern/internal/sim/check"
 	"github.com/lanternwork/lantern/internal/sim/load"
 	"github.com/lanternwork/lantern/internal/sim/share"
 )
@@ -19,7 +17,7 @@ const (
 	pollEvery = 250 * time.Millisecond
 	// warmUpTimeout is how long the warm-up may go without getting further.
 	warmUpTimeout = 20 * time.Second
-	// censusLimit ends a run that has lost a host unplanned.
+	// censusLimit ends a run whose generators have stopped answering.
 	censusLimit = time.Minute
 	// overtime is how long a run may go on so that a late fault is judged.
 	overtime = 5 * time.Second
@@ -28,17 +26,19 @@ const (
 // coordinator takes the shares through a run.
 type coordinator struct {
 	Config
-	// ctx ends on the first failure of any share.
-	ctx     context.Context
-	fail    context.CancelCauseFunc
-	members []*member
-	start   time.Time
+	stopwatch stopwatch
+	// interrupted ends when this host is told to stop, and ctx also on the first failure of any share.
+	interrupted, ctx context.Context
+	fail             context.CancelCauseFunc
+	members          []*member
+	start            time.Time
 }
 
 func conduct(ctx context.Context, cfg Config, own *share.Share, report *Report) {
-	c := &coordinator{Config: cfg}
+	c := &coordinator{Config: cfg, interrupted: ctx}
 	c.ctx, c.fail = context.WithCancelCause(ctx)
 	defer c.fail(nil)
+	c.stopwatch.enter("gather")
 	var err error
 	if c.members, err = gather(c.ctx, cfg, own); err == nil {
 		err = c.run(own, report)
@@ -46,12 +46,16 @@ func conduct(ctx context.Context, cfg Config, own *share.Share, report *Report) 
 	if err != nil {
 		report.fail(err)
 	}
-	c.dismiss(ctx, report.status)
+	report.Stages = c.stopwatch.read()
+	c.dismiss(context.WithoutCancel(ctx), report.status)
 }
 
 func (c *coordinator) run(own *share.Share, report *Report) error {
 	for _, m := range c.members {
 		go c.watch(m)
+		if !m.dispensable {
+			go c.expectAnswers(m)
+		}
 	}
 	unsettled, err := c.warmUp(own)
 	if err != nil {
@@ -61,9 +65,8 @@ func (c *coordinator) run(own *share.Share, report *Report) error {
 		return err
 	}
 	faults := newInjector(c, own.Cluster())
-	if err := c.play(faults); err != nil {
-		return err
-	}
+	c.stopwatch.enter("play")
+	c.play(faults)
 	if err := c.judge(own.Cluster(), faults, report); err != nil {
 		return err
 	}
@@ -81,17 +84,27 @@ func (c *coordinator) watch(m *member) {
 	}
 }
 
+// expectAnswers fails the run when a host falls silent.
+func (c *coordinator) expectAnswers(m *member) {
+	if err := m.keepsAnswering(c.ctx); err != nil {
+		m.lost.Store(true)
+		c.fail(err)
+	}
+}
+
 // warmUp starts everything and waits for the first participants' media. If some
 // never get it, it says so and lets the run go on: only the checker can tell a
 // slow generator from a broken server.
 func (c *coordinator) warmUp(own *share.Share) (unsettled string, err error) {
 	size := c.Scenario.Cluster
+	c.stopwatch.enter("servers")
 	c.tell("starting %d store nodes, %d gateways and %d workers", size.StoreNodes, size.Gateways, size.Workers)
 	if err := c.all("StartServers"); err != nil {
 		return "", err
 	}
 	c.tell("gateways: %s", list(own.Cluster().Gateways()))
 	own.Cluster().Store() // Its links must be up by the first fault that asks for a leader.
+	c.stopwatch.enter("warm_up")
 	if err := c.all("StartClients"); err != nil {
 		return "", err
 	}
@@ -139,8 +152,8 @@ func (c *coordinator) begin() error {
 	return err
 }
 
-// play runs the measured time, and on until the last fault can be judged.
-func (c *coordinator) play(faults *injector) error {
+// play runs the measured time, and on until the last fault can be judged. A failure cuts it short.
+func (c *coordinator) play(faults *injector) {
 	showing, stopShowing := context.WithCancel(c.ctx)
 	defer stopShowing()
 	go c.showProgress(showing)
@@ -153,55 +166,9 @@ func (c *coordinator) play(faults *injector) error {
 		census, err := c.census(false)
 		if err != nil || c.now() >= limit || census.Unsettled == 0 && c.now() >= faults.latest()+overtime {
 			faults.stop()
-			return err
+			return
 		}
 	}
-}
-
-func (c *coordinator) judge(servers *cluster.Cluster, faults *injector, report *Report) error {
-	if err := c.all("Stop"); err != nil {
-		return err
-	}
-	c.tell("reading the logs back")
-	usages, err := ask[share.Usage](c, "Audit", share.Nothing{})
-	if err != nil {
-		return err
-	}
-	timeline := faults.timeline()
-	moves, err := ask[[]time.Duration](c, "LastMoves", timeline)
-	if err != nil {
-		return err
-	}
-	for _, last := range moves {
-		for i, at := range last {
-			timeline.Faults[i].LastMove = max(timeline.Faults[i].LastMove, at)
-		}
-	}
-	controls, err := ask[share.Controls](c, "Controls", share.Nothing{})
-	if err != nil {
-		return err
-	}
-	measured := evidence{controls, timeline.Faults}
-	everywhere := measured.everywhere()
-	parts, err := each(c, func(m *member) (check.Summary, error) {
-		own := timeline
-		own.Late = measured.lateness(m.index, c.workerHostsOf(m.index))
-		own.Late.Everywhere = everywhere
-		return call[check.Summary](c.ctx, m, "Judge", own)
-	})
-	if err != nil {
-		return err
-	}
-	var summary check.Summary
-	for i := range parts {
-		parts[i].PlayedOn(i)
-		summary.Merge(&parts[i])
-	}
-	report.fill(summary.Report(c.Scenario, timeline), usages, c.Scenario.Duration)
-	report.Hosts = reportHosts(c.Hosts, servers, usages)
-	report.blameThefts()
-	report.nameGateways(servers.Processes(cluster.Gateway))
-	return context.Cause(c.ctx)
 }
 
 // dismiss gives the other shares the run's exit status.
@@ -225,7 +192,7 @@ func (c *coordinator) census(byRoom bool) (load.Census, error) {
 		if m.dispensable {
 			return load.Census{}, nil // It has no clients, and may never answer.
 		}
-		ctx, cancel := context.WithTimeoutCause(c.ctx, censusLimit, fmt.Errorf("host %d has not answered for %v", m.index, censusLimit))
+		ctx, cancel := context.WithTimeoutCause(c.ctx, censusLimit, fmt.Errorf("host %d has not counted its people for %v", m.index, censusLimit))
 		defer cancel()
 		return call[load.Census](ctx, m, "Census", byRoom)
 	})

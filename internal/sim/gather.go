@@ -18,8 +18,14 @@ import (
 	"github.com/lanternwork/lantern/internal/sim/share"
 )
 
-// gatherLimit is how far apart the shares of a run may be started.
-const gatherLimit = 5 * time.Minute
+const (
+	// gatherLimit is how far apart the shares of a run may be started.
+	gatherLimit = 5 * time.Minute
+	// lostAfter is how long a host may stay silent, unless the scenario expects that. TCP repeats a packet six times in it.
+	lostAfter = 20 * time.Second
+	// lingerLimit is how long a share that was interrupted waits for host 0 to collect its record.
+	lingerLimit = time.Minute
+)
 
 var errGather = fmt.Errorf("waited for %v", gatherLimit)
 
@@ -27,7 +33,7 @@ var errGather = fmt.Errorf("waited for %v", gatherLimit)
 type member struct {
 	index int
 	line  atomic.Pointer[rpc.Client]
-	// dispensable is set for a host that the scenario expects the operator to cut off, and lost while it is.
+	// dispensable is set for a host that the scenario expects the operator to cut off. Any host is lost while it is silent.
 	dispensable bool
 	lost        atomic.Bool
 	// rebooted delivers the line to a share that was started on the same host again.
@@ -42,11 +48,28 @@ func newMember(conn net.Conn) *member {
 
 func (m *member) hangUp() { _ = m.line.Load().Close() }
 
+// keepsAnswering pings the share until ctx ends, and returns an error if it falls silent.
+func (m *member) keepsAnswering(ctx context.Context) error {
+	for share.Sleep(ctx, time.Second) {
+		if !m.answers(ctx, lostAfter) && ctx.Err() == nil {
+			return m.silence()
+		}
+	}
+	return nil
+}
+
+func (m *member) silence() error { return fmt.Errorf("host %d no longer answers", m.index) }
+
 // call calls one of share.Share's methods.
 func call[Reply any](ctx context.Context, m *member, method string, argument any) (Reply, error) {
 	var reply, none Reply
+	if ctx.Err() != nil {
+		return none, context.Cause(ctx)
+	}
+	answered := make(chan *rpc.Call, 1)
+	go m.line.Load().Go("Share."+method, argument, &reply, answered) // The write blocks if the host has gone.
 	select {
-	case done := <-m.line.Load().Go("Share."+method, argument, &reply, nil).Done:
+	case done := <-answered:
 		if done.Error != nil && m.index > 0 {
 			return none, fmt.Errorf("host %d: %w", m.index, done.Error)
 		}
@@ -180,9 +203,11 @@ func accompany(ctx context.Context, cfg Config, own *share.Share) (int, error) {
 	cfg.tell("host %d of %d is in the run; host 0 shows its progress", cfg.Host, len(cfg.Hosts))
 	line := &watchedConn{Conn: conn, ended: make(chan error, 1)}
 	go serve(own, line)
+	lingering, stop := share.Outlast(ctx, lingerLimit)
+	defer stop()
 	select {
 	case err = <-line.ended:
-	case <-ctx.Done():
+	case <-lingering.Done():
 		err = ctx.Err()
 	}
 	select {

@@ -26,6 +26,10 @@ type Report struct {
 	OK       bool   `json:"ok"`
 	// Error says why the run failed, if not for a violation.
 	Error string `json:"error,omitempty"`
+	// NotChecked says what a run that was cut short has left out.
+	NotChecked []string `json:"not_checked,omitempty"`
+	// Stages are those that the run reached, in order.
+	Stages []Stage `json:"stages,omitempty"`
 	// Logs is the folder of this host's logs, if they were kept.
 	Logs string `json:"logs,omitempty"`
 	// Report is nil if the run did not get as far as the checker.
@@ -82,6 +86,10 @@ func (r *Report) Summary() string {
 		r.writeLastPeople(&text)
 		r.writeViolations(&text)
 		r.writeIncidents(&text)
+	}
+	r.writeStages(&text)
+	for _, what := range r.NotChecked {
+		say(&text, "\nNOT CHECKED: %s.", what)
 	}
 	if r.Logs != "" {
 		say(&text, "\nLogs are in %s", r.Logs)

@@ -78,7 +78,8 @@ func (cfg Config) checkFault(fault scenario.Fault) error {
 }
 
 // Run plays the scenario, which must have passed Check. Every host gets a
-// report with the run's exit status, but only the first one's has figures.
+// report with the run's exit status, but only the first one's has figures. The end of ctx cuts
+// the run short, and the report then follows within seconds.
 func Run(ctx context.Context, cfg Config) *Report {
 	report := &Report{Scenario: cfg.Scenario.Name, Seed: cfg.Scenario.Seed}
 	self, err := os.Executable()
@@ -96,7 +97,7 @@ func Run(ctx context.Context, cfg Config) *Report {
 		report.status = status
 	}
 	if ctx.Err() != nil {
-		report.Error = "interrupted"
+		report.fail(errors.New("interrupted"))
 	}
 	report.Logs = own.Close(cfg.KeepLogs || report.status != 0 && ctx.Err() == nil)
 	return report

@@ -70,6 +70,9 @@ func (l *loop) run(ctx context.Context) {
 			l.g.record.Lagged(min(sample, began-l.waited), began)
 			l.waited = 0
 		}
+		if l.g.playing.Err() != nil {
+			l.captures = nil // The record is closed, and the logs need the network.
+		}
 		for _, c := range l.captures {
 			for c.owes(began) {
 				c.shoot()

@@ -241,7 +241,12 @@ func (p *Pool) Audit(ctx context.Context, logs []*logpb.Log) error {
 		}
 		shares[home] = append(shares[home], encoded)
 	}
-	_, err := ask[struct{}](ctx, p, "Audit", func(i int) any { return shares[i] })
+	_, err := ask[struct{}](ctx, p, "Audit", func(i int) any {
+		if len(shares[i]) == 0 {
+			return nil
+		}
+		return shares[i]
+	})
 	return err
 }
 
@@ -284,14 +289,18 @@ func (p *Pool) tell(ctx context.Context, method string, argument any) error {
 
 func all(argument any) func(int) any { return func(int) any { return argument } }
 
-// ask calls a method of every generator at once.
+// ask calls a method of every generator at once, but for those whose argument is nil.
 func ask[Reply any](ctx context.Context, p *Pool, method string, argument func(child int) any) ([]Reply, error) {
 	replies := make([]Reply, len(p.children))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, c := range p.children {
+		own := argument(i)
+		if own == nil {
+			continue
+		}
 		group.Go(func() error {
 			select {
-			case call := <-c.Go("Generator."+method, argument(i), &replies[i], nil).Done:
+			case call := <-c.Go("Generator."+method, own, &replies[i], nil).Done:
 				if call.Error != nil {
 					return fmt.Errorf("generator %d: %s: %w", i+1, method, call.Error)
 				}

@@ -1,10 +1,12 @@
 package share
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,8 +28,9 @@ const (
 	leastRead   = 4 << 10
 	// mostInFlight bounds one host's reads at once, and the logs that it holds.
 	mostInFlight = 64
-	// finalTimeout is how long the store may stay out of reach at the end.
-	finalTimeout = time.Minute
+	// finalTimeout is how long all the last reads may take, and hurriedTimeout how long they go on in a run that is cut short.
+	finalTimeout, hurriedTimeout = 30 * time.Second, 3 * time.Second
+	finalRetry                   = 500 * time.Millisecond
 )
 
 // errNotNow is a read that the store did not answer, and may later.
@@ -43,7 +46,7 @@ type logStore interface {
 }
 
 // logReader reads rooms' logs back from the store and hands them to the checker. The
-// reads are no part of the scenario, so they are a small steady load and never a burst.
+// reads are no part of the scenario, so while that is played they are a small steady load.
 type logReader struct {
 	store  logStore
 	audit  func(context.Context, []*logpb.Log) error
@@ -83,34 +86,61 @@ func (r *logReader) follow(ctx, reading context.Context) error {
 		now := time.Now()
 		due := slices.DeleteFunc(slices.Clone(r.rooms), func(b *bookmark) bool { return b.due.After(now) })
 		slices.SortFunc(due, func(a, b *bookmark) int { return a.due.Compare(b.due) })
-		if err := r.each(ctx, reading, due, r.readNews); err != nil {
+		if err := r.each(ctx, reading, due); err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
 }
 
-// readAll reads all that the store has of each room.
-func (r *logReader) readAll(ctx context.Context) error {
-	return r.each(ctx, ctx, r.rooms, func(ctx context.Context, b *bookmark) (*logpb.Log, error) {
-		timeout, cancel := context.WithTimeout(ctx, finalTimeout)
-		defer cancel()
-		for {
-			log, err := r.read(timeout, b, 0)
-			switch {
-			case err == nil && log == nil:
-				return &logpb.Log{Room: b.room}, nil
-			case err == nil:
-				return log, nil
-			case !errors.Is(err, errNotNow) || !Sleep(timeout, time.Second):
-				return nil, fmt.Errorf("reading the log of %s back: %w", b.room, err)
+// Shortfall counts the rooms whose final log was Unread, and those whose log was Abridged to its snapshot and the records not read before.
+type Shortfall struct{ Unread, Abridged int }
+
+// readAll reads all that the store has of each room. The record is closed, so only the store's own budget paces
+// that. Once unhurried has ended, it reads only what the final state needs, and soon stops.
+func (r *logReader) readAll(ctx, unhurried context.Context) (Shortfall, error) {
+	reading, stop := Outlast(unhurried, hurriedTimeout)
+	defer stop()
+	defer time.AfterFunc(finalTimeout, stop).Stop()
+	var unread, abridged atomic.Int64
+	var group errgroup.Group
+	group.SetLimit(mostInFlight)
+	for _, b := range r.rooms {
+		group.Go(func() error {
+			var from uint64
+			if unhurried.Err() != nil {
+				from = b.position
 			}
+			log, err := r.readFinal(reading, b, from)
+			if errors.Is(err, errNotNow) {
+				unread.Add(1)
+				return nil
+			} else if err != nil {
+				return fmt.Errorf("reading the log of %s back: %w", b.room, err)
+			}
+			if from > 1 && log.GetFirst() > 1 {
+				abridged.Add(1)
+			}
+			r.clocks.localizeLog(b.shard, log)
+			return r.audit(ctx, []*logpb.Log{log})
+		})
+	}
+	err := group.Wait()
+	return Shortfall{int(unread.Load()), int(abridged.Load())}, err
+}
+
+// readFinal tries until ctx ends. The log of a room that the store does not have has nothing but its name.
+func (r *logReader) readFinal(ctx context.Context, b *bookmark, from uint64) (*logpb.Log, error) {
+	for more := ctx.Err() == nil; more; more = Sleep(ctx, finalRetry) {
+		if log, err := r.read(ctx, b, from, true); !errors.Is(err, errNotNow) {
+			return cmp.Or(log, &logpb.Log{Room: b.room}), err
 		}
-	})
+	}
+	return nil, errNotNow
 }
 
 // each reads rooms in paced batches. The end of reading stops the reads, but never a hand-over that has begun.
-func (r *logReader) each(ctx, reading context.Context, rooms []*bookmark, read func(context.Context, *bookmark) (*logpb.Log, error)) error {
+func (r *logReader) each(ctx, reading context.Context, rooms []*bookmark) error {
 	size := min(max(int(r.budget*readTick.Seconds()/leastRead), 1), mostInFlight)
 	for batch := range slices.Chunk(rooms, size) {
 		if !Sleep(reading, time.Until(r.rested)) {
@@ -120,7 +150,7 @@ func (r *logReader) each(ctx, reading context.Context, rooms []*bookmark, read f
 		var group errgroup.Group
 		for i, b := range batch {
 			group.Go(func() (err error) {
-				logs[i], err = read(reading, b)
+				logs[i], err = r.readNews(reading, b)
 				return err
 			})
 		}
@@ -151,9 +181,9 @@ func (r *logReader) readNews(ctx context.Context, b *bookmark) (*logpb.Log, erro
 	if !r.store.Prompt(b.shard) {
 		return nil, nil
 	}
-	log, err := r.read(ctx, b, b.position)
+	log, err := r.read(ctx, b, b.position, b.position == 0)
 	if log != nil && b.position > 0 && !b.begins(log) {
-		log, err = r.read(ctx, b, 0)
+		log, err = r.read(ctx, b, 0, true)
 	}
 	if errors.Is(err, errNotNow) {
 		b.due = time.Now().Add(time.Second)
@@ -170,10 +200,10 @@ func (b *bookmark) begins(log *logpb.Log) bool {
 	return log.GetFirst() == b.position && len(log.GetRecords()) > 0 && proto.Equal(log.GetRecords()[0], b.record)
 }
 
-// read returns nil for a room that the store does not have. Position 0 reads the snapshot too.
-func (r *logReader) read(ctx context.Context, b *bookmark, from uint64) (*logpb.Log, error) {
+// read returns nil for a room that the store does not have.
+func (r *logReader) read(ctx context.Context, b *bookmark, from uint64, withSnapshot bool) (*logpb.Log, error) {
 	reply, shard, err := r.store.Ask(ctx, &clusterpb.ToStore{
-		Kind: &clusterpb.ToStore_Read{Read: &clusterpb.Read{Room: b.room, From: from, WithSnapshot: from == 0}},
+		Kind: &clusterpb.ToStore_Read{Read: &clusterpb.Read{Room: b.room, From: from, WithSnapshot: withSnapshot}},
 	})
 	if errors.Is(err, shards.ErrUnavailable) || err != nil && ctx.Err() != nil || reply.GetFailure() == clusterpb.Reply_FAILURE_BUSY {
 		return nil, errNotNow

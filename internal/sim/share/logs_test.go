@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -69,6 +70,7 @@ func TestAllHostsTogetherKeepToTheBudget(t *testing.T) {
 		played := pairs(rooms)
 		all := played.Rooms()
 		reading, stop := context.WithCancel(t.Context())
+		closed := time.Now().Add(3 * readEvery) // The record, after which the store paces the reads.
 		final := map[string]bool{}
 		var done sync.WaitGroup
 		for host := range hosts {
@@ -82,8 +84,8 @@ func TestAllHostsTogetherKeepToTheBudget(t *testing.T) {
 				if err := r.follow(t.Context(), reading); err != nil {
 					t.Error(err)
 				}
-				if err := r.readAll(t.Context()); err != nil {
-					t.Error(err)
+				if short, err := r.readAll(t.Context(), t.Context()); err != nil || short != (Shortfall{}) {
+					t.Error(short, err)
 				}
 			})
 		}
@@ -95,7 +97,7 @@ func TestAllHostsTogetherKeepToTheBudget(t *testing.T) {
 		done.Wait()
 
 		for second, reads := range store.reads {
-			if most := shardBudget / leastRead * 11 / 10; reads > most {
+			if most := shardBudget / leastRead * 11 / 10; reads > most && second < closed.Unix() {
 				t.Errorf("%d reads in second %d, want %d at most", reads, second, most)
 			}
 		}
@@ -105,6 +107,47 @@ func TestAllHostsTogetherKeepToTheBudget(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestTheLastReadsEndInTimeAndSayWhatTheyLeftOut(t *testing.T) {
+	const rooms = 1000
+	for _, c := range []struct {
+		name              string
+		down, interrupted bool
+		within            time.Duration
+		want              Shortfall
+	}{
+		{"a calm store", false, false, 200 * time.Millisecond, Shortfall{}},
+		{"a store that is down", true, false, finalTimeout, Shortfall{Unread: rooms}},
+		{"an interruption", false, true, 200 * time.Millisecond, Shortfall{Abridged: rooms}},
+		{"both", true, true, hurriedTimeout, Shortfall{Unread: rooms}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store := &fakeShard{reads: map[int64]int{}, records: []*logpb.Record{{Entry: []byte("x")}, {Entry: []byte("y")}}}
+				var audited atomic.Int64
+				r := newLogReader(store, pairs(rooms), pairs(rooms).Rooms(), func(_ context.Context, logs []*logpb.Log) error {
+					audited.Add(int64(len(logs)))
+					return nil
+				})
+				for _, b := range r.rooms {
+					b.position = 2
+				}
+				store.down = c.down
+				unhurried, interrupt := context.WithCancel(t.Context())
+				defer interrupt()
+				if c.interrupted {
+					interrupt()
+				}
+				began := time.Now()
+				got, err := r.readAll(t.Context(), unhurried)
+				took := time.Since(began) - 10*time.Millisecond // The fake store finishes a read that has begun.
+				if err != nil || got != c.want || took > c.within || int(audited.Load()) != rooms-got.Unread {
+					t.Errorf("after %v it had audited %d and left %+v (%v), want %+v within %v", took, audited.Load(), got, err, c.want, c.within)
+				}
+			})
+		})
+	}
 }
 
 func TestClaimsAreDatedByThisHostsClock(t *testing.T) {
@@ -128,7 +171,7 @@ func TestClaimsAreDatedByThisHostsClock(t *testing.T) {
 			store.records, want = append(store.records, &logpb.Record{Claim: claim}), append(want, time.Now().UnixMicro())
 			time.Sleep(time.Second)
 		}
-		if err := r.readAll(t.Context()); err != nil || fmt.Sprint(got) != fmt.Sprint(want) {
+		if _, err := r.readAll(t.Context(), t.Context()); err != nil || fmt.Sprint(got) != fmt.Sprint(want) {
 			t.Errorf("the claims are dated %v, want %v (%v)", got, want, err)
 		}
 	})

@@ -63,7 +63,7 @@ func (s *Share) meter() Usage {
 		}
 	}
 
-	measured, cancel := context.WithDeadline(s.ctx, s.start.Add(s.cfg.Scenario.Duration))
+	measured, cancel := context.WithDeadline(s.playing, s.start.Add(s.cfg.Scenario.Duration))
 	defer cancel()
 	Sleep(measured, time.Until(s.start))
 	sample(true)
@@ -78,7 +78,7 @@ func (s *Share) meter() Usage {
 	}
 	for _, p := range s.cluster.Local() {
 		if p.Role == cluster.Gateway {
-			asking, cancel := context.WithTimeout(s.ctx, time.Second)
+			asking, cancel := context.WithTimeout(s.life, time.Second)
 			links, _ := p.Metric(asking, "lantern_gateway_workers") // One that is down has none.
 			total.Links += int(links)
 			cancel()

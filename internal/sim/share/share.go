@@ -48,10 +48,10 @@ type Config struct {
 type Share struct {
 	cfg  Config
 	born time.Time
-	// ctx ends with the share, and playing with the record.
-	ctx, playing context.Context
-	cancel       context.CancelCauseFunc
-	stopPlaying  context.CancelFunc
+	// life ends at Close. ctx ends earlier if the share fails or is interrupted, and playing also with the record.
+	life, ctx, playing context.Context
+	cancel             context.CancelCauseFunc
+	end, stopPlaying   context.CancelFunc
 	// steps is held by the steps that start things, which Close must wait for.
 	steps sync.Mutex
 
@@ -64,6 +64,8 @@ type Share struct {
 	verdict chan int
 	// stopFollowing returns once the logs are no longer being read.
 	stopFollowing func()
+	// stop closes the record, the first time that it is called.
+	stop func() error
 
 	mu         sync.Mutex
 	injections map[Injection]*course
@@ -74,12 +76,14 @@ type Share struct {
 // Nothing is the argument or the reply of a method that has none.
 type Nothing struct{}
 
-// New returns a share that has started nothing yet.
+// New returns a share that has started nothing yet. Once ctx has ended, it only gives up its record.
 func New(ctx context.Context, cfg Config) *Share {
 	s := &Share{
 		cfg: cfg, born: time.Now(), usage: make(chan Usage, 1), verdict: make(chan int, 1),
 		injections: map[Injection]*course{}, cpuBefore: map[int]cpuSample{},
 	}
+	s.stop = sync.OnceValue(s.closeRecord)
+	s.life, s.end = context.WithCancel(context.WithoutCancel(ctx))
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	s.playing, s.stopPlaying = context.WithCancel(s.ctx)
 	return s
@@ -176,7 +180,7 @@ func (s *Share) StartClients(Nothing, *Nothing) error {
 	s.stopFollowing = func() { stop(); <-stopped }
 	go func() {
 		defer close(stopped)
-		if err := s.logs.follow(s.ctx, reading); err != nil {
+		if err := s.logs.follow(s.life, reading); err != nil {
 			s.cancel(err)
 		}
 	}()
@@ -229,7 +233,12 @@ func (s *Share) Begin(at time.Duration, _ *Nothing) error {
 	s.start = s.born.Add(at)
 	go func() { s.usage <- s.meter() }()
 	s.prepareFaults()
-	return s.pool.Begin(s.ctx, s.start)
+	if err := s.pool.Begin(s.life, s.start); err != nil {
+		return err
+	}
+	// The servers may have been interrupted too, and what they do then is no part of the scenario.
+	context.AfterFunc(s.ctx, func() { _ = s.stop() }) // Stop reports the error.
+	return nil
 }
 
 // GatewaysReady lets newcomers use the gateways that were added.
@@ -252,34 +261,51 @@ func (s *Share) Balance(ready []string, _ *Nothing) error { return s.pool.Balanc
 func (s *Share) Wake(rooms []string, _ *Nothing) error { return s.pool.Wake(s.ctx, rooms) }
 
 // Stop closes the record.
-func (s *Share) Stop(Nothing, *Nothing) error {
+func (s *Share) Stop(Nothing, *Nothing) error { return s.stop() }
+
+func (s *Share) closeRecord() error {
 	// The checker takes the first log that it gets after this for the final one.
 	if s.logs != nil {
 		s.stopFollowing()
 	}
-	return s.pool.Stop(s.ctx)
+	return s.pool.Stop(s.life)
 }
 
-// Audit reads every room's log back and returns the host's usage, once all shares
-// have stopped. Store nodes that are still down come back for it.
-func (s *Share) Audit(_ Nothing, usage *Usage) error {
+// Interrupt does what a signal to this host would.
+func (s *Share) Interrupt(Nothing, *Nothing) error {
+	s.cancel(context.Canceled)
+	return nil
+}
+
+// Audit is what a host has to say once it has read its rooms' logs back.
+type Audit struct {
+	Usage Usage
+	Shortfall
+}
+
+// Audit reads every room's log back once all shares have stopped.
+// Store nodes that are still down come back for it.
+func (s *Share) Audit(_ Nothing, audit *Audit) (err error) {
 	s.stopPlaying()
-	*usage = <-s.usage
-	if s.logs == nil {
-		return nil
+	if err = s.stop(); err == nil && s.logs != nil {
+		audit.Shortfall, err = s.logs.readAll(s.life, s.ctx)
 	}
-	return s.logs.readAll(s.ctx)
+	audit.Usage = <-s.usage
+	return err
 }
 
 // LastMoves returns when each fault last moved one of this host's rooms.
 func (s *Share) LastMoves(timeline check.Timeline, moves *[]time.Duration) (err error) {
-	*moves, err = s.pool.LastMoves(s.ctx, timeline)
+	*moves, err = s.pool.LastMoves(s.life, timeline)
 	return err
 }
 
 // Judge sums up this host's rooms.
 func (s *Share) Judge(timeline check.Timeline, summary *check.Summary) error {
-	judged, err := s.pool.Judge(s.ctx, timeline)
+	if err := s.stop(); err != nil {
+		return err
+	}
+	judged, err := s.pool.Judge(s.life, timeline)
 	if err == nil {
 		*summary = *judged
 	}
@@ -300,6 +326,7 @@ func (s *Share) Verdict() <-chan int { return s.verdict }
 
 // Close ends all that the share started. If told to keep the logs, it returns their folder.
 func (s *Share) Close(keepLogs bool) (logs string) {
+	s.end()
 	s.cancel(nil)
 	s.steps.Lock()
 	defer s.steps.Unlock()
@@ -314,6 +341,16 @@ func (s *Share) Close(keepLogs bool) (logs string) {
 	}
 	s.prober.Close()
 	return logs
+}
+
+// Outlast returns a context that ends some time after another has, or after this call if that is later.
+func Outlast(ctx context.Context, by time.Duration) (context.Context, context.CancelFunc) {
+	later, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() {
+		Sleep(later, by)
+		cancel()
+	})
+	return later, func() { stop(); cancel() }
 }
 
 // Sleep reports whether d passed before ctx ended.

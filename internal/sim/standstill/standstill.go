@@ -13,7 +13,9 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -30,16 +32,12 @@ type Span struct{ From, To time.Time }
 type Spans map[int][]Span
 
 func init() {
-	var err error
-	switch questions := gob.NewDecoder(os.Stdin); os.Getenv(asChild) {
-	case sleeper:
-		err = sleep(questions, os.Stdout)
-	case prober:
-		err = probe(questions, os.Stdout)
-	default:
+	control := map[string]func(*gob.Decoder, io.Writer) error{sleeper: sleep, prober: probe}[os.Getenv(asChild)]
+	if control == nil {
 		return
 	}
-	if !errors.Is(err, io.EOF) {
+	signal.Ignore(os.Interrupt, syscall.SIGTERM) // A parent that is interrupted still asks for the measurements.
+	if err := control(gob.NewDecoder(os.Stdin), os.Stdout); !errors.Is(err, io.EOF) {
 		fmt.Fprintln(os.Stderr, "a control for standstills:", err)
 	}
 	os.Exit(0)

@@ -1,0 +1,178 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/sim/check"
+	"github.com/lanternwork/lantern/internal/sim/share"
+)
+
+// hurriedStep is how long a host may take over each step of the verdict, once the run has been interrupted.
+const hurriedStep = 5 * time.Second
+
+var errTooSlow = fmt.Errorf("it took over %v after the interruption", hurriedStep)
+
+// inquiry gathers the shares' records into the report. It goes on without those that fail,
+// so that a run which was cut short still has its figures.
+type inquiry struct {
+	*coordinator
+	report *Report
+	// lines has a context for each host, which ends when that host is given up.
+	lines  []context.Context
+	giveUp []context.CancelCauseFunc
+}
+
+// judge closes the record and fills in the report. It returns what failed the run meanwhile or before, if anything did.
+func (c *coordinator) judge(servers *cluster.Cluster, faults *injector, report *Report) error {
+	played := *c.Scenario
+	played.Duration = min(played.Duration, c.now())
+	if played.Duration <= 0 {
+		return context.Cause(c.ctx)
+	}
+	asking, done := context.WithCancel(context.WithoutCancel(c.ctx))
+	defer done()
+	q := c.newInquiry(asking, report)
+
+	inquire[share.Nothing](q, "Stop", toAll(share.Nothing{}))
+	c.stopwatch.enter("read_back")
+	c.tell("reading the logs back")
+	usages := q.audit()
+	c.stopwatch.enter("judge")
+	c.tell("judging")
+	timeline := faults.timeline()
+	if played.Duration < c.Scenario.Duration {
+		timeline.Faults = q.playedBy(played.Duration, timeline.Faults)
+	}
+	moves, _ := inquire[[]time.Duration](q, "LastMoves", toAll(timeline))
+	for _, last := range moves {
+		for i, at := range last {
+			timeline.Faults[i].LastMove = max(timeline.Faults[i].LastMove, at)
+		}
+	}
+	report.fill(q.summarize(timeline).Report(&played, timeline), usages, played.Duration)
+	report.Hosts = reportHosts(c.Hosts, servers, usages)
+	report.blameThefts()
+	report.nameGateways(servers.Processes(cluster.Gateway))
+	return context.Cause(c.ctx)
+}
+
+// newInquiry returns one that lasts until ctx ends.
+func (c *coordinator) newInquiry(ctx context.Context, report *Report) *inquiry {
+	q := &inquiry{coordinator: c, report: report}
+	for _, m := range c.members {
+		line, giveUp := context.WithCancelCause(ctx)
+		q.lines, q.giveUp = append(q.lines, line), append(q.giveUp, giveUp)
+		if m.lost.Load() {
+			giveUp(m.silence())
+		}
+		go func() { giveUp(m.keepsAnswering(line)) }()
+		go func() {
+			select {
+			case <-c.interrupted.Done():
+				_, _ = call[share.Nothing](line, m, "Interrupt", share.Nothing{}) // The next step finds a line that has failed.
+			case <-line.Done():
+			}
+		}()
+	}
+	return q
+}
+
+// audit has the logs read back, and returns each host's usage.
+func (q *inquiry) audit() (usages []share.Usage) {
+	audits, failed := inquire[share.Audit](q, "Audit", toAll(share.Nothing{}))
+	q.lacks("the final logs and the usage", failed)
+	var unread, abridged int
+	for _, audit := range audits {
+		usages, unread, abridged = append(usages, audit.Usage), unread+audit.Unread, abridged+audit.Abridged
+	}
+	if unread > 0 {
+		q.skips("the final logs of %d rooms, which were not read back in time", unread)
+		q.fail(fmt.Errorf("the logs of %d rooms could not be read back", unread))
+	}
+	if abridged > 0 {
+		q.skips("whether records that had been read before were still the same at the end, in %d rooms", abridged)
+	}
+	return usages
+}
+
+// playedBy returns the faults that had begun when the run was cut short.
+func (q *inquiry) playedBy(end time.Duration, faults []check.Fault) (played []check.Fault) {
+	for i, f := range faults {
+		if q.Scenario.Faults[i].At < end {
+			played = append(played, f)
+		}
+	}
+	q.skips("all after %.1f s of the scenario's %v, with %d of its %d faults", end.Seconds(), q.Scenario.Duration, len(faults)-len(played), len(faults))
+	return played
+}
+
+// summarize has each host judge its rooms, and merges their summaries.
+func (q *inquiry) summarize(timeline check.Timeline) *check.Summary {
+	controls, failed := inquire[share.Controls](q, "Controls", toAll(share.Nothing{}))
+	q.lacks("the controls", failed)
+	measured := evidence{controls, timeline.Faults}
+	everywhere := measured.everywhere()
+	parts, failed := inquire[check.Summary](q, "Judge", func(host int) any {
+		own := timeline
+		own.Late = measured.lateness(host, q.workerHostsOf(host))
+		own.Late.Everywhere = everywhere
+		return own
+	})
+	maps.DeleteFunc(failed, func(host int, _ error) bool { return !slices.Contains(q.clientHosts(), host) })
+	q.lacks("the people, who are in no figure,", failed)
+	var summary check.Summary
+	for i := range parts {
+		parts[i].PlayedOn(i)
+		summary.Merge(&parts[i])
+	}
+	return &summary
+}
+
+func (q *inquiry) skips(format string, args ...any) {
+	q.report.NotChecked = append(q.report.NotChecked, fmt.Sprintf(format, args...))
+}
+
+// lacks notes what the hosts that failed a step did not give.
+func (q *inquiry) lacks(what string, failed map[int]error) {
+	if hosts := slices.Sorted(maps.Keys(failed)); len(hosts) > 0 {
+		q.skips("%s of hosts %v (%v)", what, hosts, failed[hosts[0]])
+	}
+}
+
+func toAll(argument any) func(host int) any { return func(int) any { return argument } }
+
+// inquire calls a method of every share at once. One that fails gives the zero reply, and fails the run unless the scenario has lost it.
+func inquire[Reply any](q *inquiry, method string, argument func(host int) any) (replies []Reply, failed map[int]error) {
+	replies, failed = make([]Reply, len(q.members)), map[int]error{}
+	failures := make([]error, len(q.members))
+	var asked sync.WaitGroup
+	for i, m := range q.members {
+		if m.dispensable && m.lost.Load() {
+			continue
+		}
+		asked.Go(func() {
+			own := argument(i)
+			step, done := share.Outlast(q.interrupted, hurriedStep)
+			defer done()
+			defer context.AfterFunc(step, func() { q.giveUp[i](errTooSlow) })()
+			replies[i], failures[i] = call[Reply](q.lines[i], m, method, own)
+		})
+	}
+	asked.Wait()
+	for host, err := range failures {
+		if err != nil {
+			failed[host] = err
+		}
+	}
+	if err := errors.Join(failures...); err != nil {
+		q.fail(err)
+	}
+	return replies, failed
+}
