@@ -52,7 +52,7 @@ func parseSources(t *testing.T, positions *token.FileSet) []*ast.File {
 		if err != nil {
 			return err
 		}
-		if name := entry.Name(); name == "node_modules" || name == ".tools" || name == ".git" {
+		if name := entry.Name(); entry.IsDir() && (name == "node_modules" || name == ".tools" || name == ".git") {
 			return fs.SkipDir
 		}
 		if !strings.HasSuffix(path, ".go") {
