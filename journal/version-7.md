@@ -32,7 +32,7 @@ Two models that wrote none of the changes read each changed fault test. They pla
 | --- | --- |
 | The seeded sleeper ([4391](bugs/4391-a-sleeper-outlasted-the-log.md)) | A rejoin after a long sleep behind a connection that a real gateway would have closed. P2 allows that |
 | The mutant `written-off` | It breaks two rules at once. A unit test catches the first alone |
-| **The simulator's tap** | **A route on an SSRC that its client has left, which P5 forbids.** That is open bug 4481, but the excuse asks for neither an outage nor a missing gateway |
+| The simulator's tap | The offer of a fresh SSRC on one that its client has left, after a crash in an outage and before her resume. That is [open bug 4481](bugs/4481-a-route-goes-on-a-left-ssrc.md) |
 | The change-over to cells | Two minutes for a room's return. A test of placement holds the bug that this could hide |
 | The simulator's requests | A change whose gateway was killed may stay pending, as P1 says |
 | Random roll calls | None restores any longer with a dead owner and a live standby that lags |

@@ -17,8 +17,7 @@ A resume can still be out of date. A gateway that has lost its link to the owner
 | **The client answers with a `Confirm`** | Chosen. It needs no new message, and a worker of 614bbe3f ignores it |
 
 **The checker** saw only dead streams, since an SSRC that no signalled route had named belonged to no slot. The tap now reads the routes in the media by itself, and with that alone the scenario counted a break of P5.
-It lets a packet that holds a route use a left SSRC, as long as the index rises there. That is how a successor [reaches somebody with no gateway](2817-dark-after-an-outage.md), and no player gets such a packet.
 
-**Tests.** Each of these failed before its fix: `client.TestALateRouteTakesNoSSRCOutOfTheNextResume`, `client.TestASuccessorThatNamesALeftSSRCIsToldOfTheNewest`, `plane.TestAConfirmationOfAnEarlierOwnersSSRCRenewsItsSlot`, and "a late route takes no SSRC back" in the SDK's `session.test.ts`. `tap.TestAnSSRCThatWasNamedOnlyInTheMediaBelongsToItsSlot` has the checker's rule.
+**Tests.** Each of these failed before its fix: `client.TestALateRouteTakesNoSSRCOutOfTheNextResume`, `client.TestASuccessorThatNamesALeftSSRCIsToldOfTheNewest`, `plane.TestAConfirmationOfAnEarlierOwnersSSRCRenewsItsSlot`, and "a late route takes no SSRC back" in the SDK's `session.test.ts`. `tap.TestOnlyAnOfferOfAHigherSSRCIsSetApartOnALeftOne` has the checker's rule.
 
-**Left** (4481). That route is a break of P5 on the wire all the same, so it is a known issue and no limit of the promise. A successor that has no resume knows only the logged SSRCs, and a page listens on no other. The only other choice is to leave her without media. `media.TestARouteGoesOnNoSSRCThatItsClientHasLeft` is expected to fail.
+**Left.** A route can still go on a left SSRC, which is [bug 4481](4481-a-route-goes-on-a-left-ssrc.md).

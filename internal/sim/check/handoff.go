@@ -15,8 +15,8 @@ type handoff struct {
 	owner netip.AddrPort
 	// pair has the checks that had come from that address by then.
 	pair pair
-	// stayed says that the epoch attached it as the participant that it was.
-	stayed bool
+	// attached is when the epoch first attached it as the participant that it was.
+	attached time.Duration
 }
 
 // hearing is the arrival of an authentic datagram.
@@ -26,7 +26,7 @@ type hearing struct {
 }
 
 func newHandoff(epoch uint64) handoff {
-	return handoff{epoch: epoch, noticed: Never, answered: Never, heard: Never, shown: Never}
+	return handoff{epoch: epoch, noticed: Never, answered: Never, heard: Never, shown: Never, attached: Never}
 }
 
 func (p *Participant) handoff(epoch uint64) *handoff {

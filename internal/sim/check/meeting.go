@@ -59,7 +59,7 @@ func (r *Room) judgeMeetings() {
 		next := r.meetings[i+1]
 		for _, p := range m.members {
 			for _, h := range p.handoffs {
-				if h.epoch >= next.meetingID && h.stayed {
+				if h.epoch >= next.meetingID && h.attached != Never {
 					p.found(OrderFork, h.noticed, "its stay began in the meeting of epoch %s, and went on in that of epoch %s", epochName(m.meetingID), epochName(r.meetingOf(h.epoch).meetingID))
 					break
 				}

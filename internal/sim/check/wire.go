@@ -7,8 +7,12 @@ import (
 	"github.com/lanternwork/lantern/internal/sim/check/tap"
 )
 
-// earlyKept bounds the datagrams that wait for their key.
-const earlyKept = 64
+const (
+	// earlyKept bounds the datagrams that wait for their key.
+	earlyKept = 64
+	// commitAllowance is how long a working store may take to learn of a change of SSRC.
+	commitAllowance = time.Second
+)
 
 // wire is the part of a participant that sees every datagram at its socket,
 // before the emulated network, the replay window and the epoch gate.
@@ -79,8 +83,23 @@ func (p *Participant) inspect(d []byte, now time.Duration, scratch *Scratch) (ta
 
 func (w *wire) finish(p *Participant) {
 	for _, r := range w.Regressions() {
-		p.found(SequenceRegressed, r.At, "%s", r.What)
+		if r.Offer {
+			p.offers = append(p.offers, r)
+		} else {
+			p.found(SequenceRegressed, r.At, "%s", r.What)
+		}
 	}
 	p.counts[unauthenticated] += uint64(len(w.early))
 	*w = wire{}
+}
+
+// judgeOffers excuses open bug 4481, and nothing else: the slot moved while the log could not hear of it, and the successor had not attached the client.
+func (t *trial) judgeOffers(p *Participant) {
+	for _, r := range p.offers {
+		unlogged := touches(Span{r.Left, r.Left + commitAllowance}, slices.Concat(t.noQuorum, t.quorumInDoubt))
+		resumed := slices.ContainsFunc(p.handoffs, func(h handoff) bool { return uint32(h.epoch) == r.Epoch && h.attached <= r.At })
+		if !unlogged || resumed {
+			p.found(SequenceRegressed, r.At, "%s", r.What)
+		}
+	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -33,12 +34,11 @@ type span struct {
 	ssrc, epoch     uint32
 	lowest, highest uint64
 	at              time.Duration
-	// onlyRoutes says that every packet held a route, and so none was meant for a player.
-	onlyRoutes bool
+	// offered is the lowest SSRC that its packets have offered the slot. It is 0 unless each was such an offer.
+	offered uint32
 }
 
 // fallsBehind reports whether a span does not follow that of an earlier epoch in the same slot.
-// A successor that knows nothing of a client's SSRCs can reach her with a route only on one that she may have left.
 func (s span) fallsBehind(earlier span) bool {
 	if int32(s.epoch-earlier.epoch) <= 0 {
 		return false
@@ -46,7 +46,23 @@ func (s span) fallsBehind(earlier span) bool {
 	if s.ssrc == earlier.ssrc {
 		return s.lowest <= earlier.highest
 	}
-	return s.ssrc < earlier.ssrc && !s.onlyRoutes
+	return s.ssrc < earlier.ssrc
+}
+
+// offersAWayPast reports that a span on a left SSRC holds nothing but offers of an SSRC above the earlier span's.
+func (s span) offersAWayPast(earlier span) bool {
+	return s.ssrc < earlier.ssrc && s.offered > earlier.ssrc
+}
+
+// offerIn returns the fresh SSRC that a crashed owner's successor asks a client to confirm for a talker slot, or 0.
+// Such a successor does not know her transport-wide sequence either, so its packet has no extension.
+func offerIn(d []byte, route *signalpb.Route, slot int) uint32 {
+	const extensionBit = 0x10
+	asks := route.GetConfirm() && len(route.Succession) > 0 && d[0]&extensionBit == 0
+	if !asks || slot >= min(speaker.TalkerSlots, len(route.Ssrcs)) {
+		return 0
+	}
+	return route.Ssrcs[slot]
 }
 
 // routeIn returns the route that an RTP packet holds, or nil. Such a packet is of track 0, which its second CSRC names.
@@ -88,15 +104,15 @@ func (s *stream) use(index uint64, tag uint32) (fresh, repeated bool) {
 	return true, false
 }
 
-func (s *stream) sentUnder(epoch uint32, index uint64, isRoute bool, now time.Duration) {
+func (s *stream) sentUnder(epoch uint32, index uint64, offered uint32, now time.Duration) {
 	for i := len(s.spans) - 1; i >= 0; i-- {
 		if r := &s.spans[i]; r.epoch == epoch {
 			r.lowest, r.highest = min(r.lowest, index), max(r.highest, index)
-			r.onlyRoutes = r.onlyRoutes && isRoute
+			r.offered = min(r.offered, offered)
 			return
 		}
 	}
-	s.spans = append(s.spans, span{s.ssrc, epoch, index, index, now, isRoute})
+	s.spans = append(s.spans, span{s.ssrc, epoch, index, index, now, offered})
 }
 
 func (s *stream) String() string {

@@ -109,11 +109,12 @@ func (t *Tap) Inspect(d []byte, now time.Duration, scratch *Scratch) (p Packet, 
 			p.Reused = fmt.Errorf("%s protected a second packet with index %d%s", s, p.Index, s.history(d))
 		}
 		if epoch, ok := epochOf(d); ok {
-			route := routeIn(d, p.Payload)
-			if route != nil {
+			var offered uint32
+			if route := routeIn(d, p.Payload); route != nil {
 				t.AddRoute(route.Ssrcs)
+				offered = offerIn(d, route, t.lanes[s.ssrc].slot)
 			}
-			s.sentUnder(epoch, p.Index, route != nil, now)
+			s.sentUnder(epoch, p.Index, offered, now)
 		}
 		return p, true
 	}
@@ -175,6 +176,13 @@ type Regression struct {
 	// At is when the later epoch first sent on that SSRC.
 	At   time.Duration
 	What string
+	// Epoch is the later one's low bits. The earlier one had sent on the SSRC Reached since the time Left.
+	Epoch, Reached uint32
+	Slot           int
+	Left           time.Duration
+	// Offer says that the later epoch sent nothing there but routes that ask the client to confirm an SSRC above the earlier one's.
+	// That is open bug 4481 if the store was down when the slot moved, and the client had not resumed. Only the caller can know.
+	Offer bool
 }
 
 // Regressions compares the epochs of each slot. A zombie may send at any time,
@@ -195,14 +203,26 @@ func (t *Tap) Regressions() (found []Regression) {
 		}
 		for _, l := range order {
 			for _, later := range spans[l] {
-				if i := slices.IndexFunc(spans[l], later.fallsBehind); i >= 0 {
-					earlier := spans[l][i]
-					found = append(found, Regression{later.at, fmt.Sprintf(
-						"slot %d had SSRC %d, index %d in epoch %d, but epoch %d reached SSRC %d, index %d",
-						l.slot, later.ssrc, later.lowest, later.epoch, earlier.epoch, earlier.ssrc, earlier.highest)})
-				}
+				found = append(found, later.regressions(l.slot, spans[l])...)
 			}
 		}
+	}
+	return found
+}
+
+// regressions compares a span with all of its slot's. It stops at the first regression that is no offer.
+func (s span) regressions(slot int, all []span) (found []Regression) {
+	for _, earlier := range all {
+		if !s.fallsBehind(earlier) {
+			continue
+		}
+		r := Regression{At: s.at, Epoch: s.epoch, Reached: earlier.ssrc, Slot: slot, Left: earlier.at, Offer: s.offersAWayPast(earlier)}
+		r.What = fmt.Sprintf("slot %d had SSRC %d, index %d in epoch %d, but epoch %d reached SSRC %d, index %d",
+			slot, s.ssrc, s.lowest, s.epoch, earlier.epoch, earlier.ssrc, earlier.highest)
+		if !r.Offer {
+			return []Regression{r}
+		}
+		found = append(found, r)
 	}
 	return found
 }

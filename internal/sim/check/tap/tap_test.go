@@ -58,19 +58,31 @@ func TestWhatFollowsAPacketOfTheFirstEpoch(t *testing.T) {
 	}
 }
 
-func TestAnSSRCThatWasNamedOnlyInTheMediaBelongsToItsSlot(t *testing.T) {
-	route, err := proto.Marshal(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Route{Route: &signalpb.Route{Ssrcs: []uint32{6}}}})
-	if err != nil {
-		t.Fatal(err)
+// The first epoch has moved a slot from SSRC 4 to 6, which only a route in the media has named.
+func TestOnlyAnOfferOfAHigherSSRCIsSetApartOnALeftOne(t *testing.T) {
+	type packet struct {
+		sequence, track byte
+		route           *signalpb.Route
+		numbered        bool
 	}
-	for _, c := range []struct {
-		name            string
-		track, sequence byte
-		regressed       bool
+	asking := func(ssrcs ...uint32) *signalpb.Route {
+		return &signalpb.Route{Ssrcs: ssrcs, Confirm: true, Succession: []byte("proof")}
+	}
+	offer := packet{sequence: 9, route: asking(8)}
+	for name, c := range map[string]struct {
+		then  []packet
+		slot  int
+		offer bool
 	}{
-		{name: "media", track: 1, sequence: 9, regressed: true},
-		{name: "a route", sequence: 9},
-		{name: "a route with a lower index", sequence: 4, regressed: true},
+		"an offer":                      {then: []packet{offer}, offer: true},
+		"media":                         {then: []packet{{sequence: 9, track: 1, route: asking(8)}}},
+		"media behind an offer":         {then: []packet{offer, {sequence: 10, track: 1}}},
+		"an offer with a lower index":   {then: []packet{{sequence: 4, route: asking(8)}}},
+		"an offer of the client's SSRC": {then: []packet{{sequence: 9, route: asking(6)}}},
+		"a numbered offer":              {then: []packet{{sequence: 9, route: asking(8), numbered: true}}},
+		"an offer on a tile":            {then: []packet{{sequence: 9, route: asking(20, 22, 24, 8)}}, slot: 3},
+		"a route that asks for nothing": {then: []packet{{sequence: 9, route: &signalpb.Route{Ssrcs: []uint32{8}, Succession: []byte("proof")}}}},
+		"a route after a drain":         {then: []packet{{sequence: 9, route: &signalpb.Route{Ssrcs: []uint32{8}, Confirm: true}}}},
 	} {
 		var tap Tap
 		key, salt := make([]byte, 16), make([]byte, 12)
@@ -78,18 +90,27 @@ func TestAnSSRCThatWasNamedOnlyInTheMediaBelongsToItsSlot(t *testing.T) {
 		if err != nil || tap.AddKey(key, salt) != nil {
 			t.Fatal(err)
 		}
-		send := func(epoch, ssrc, sequence, track byte) {
-			sealed, err := sealer.EncryptRTP(nil, append([]byte{0x82, 111, 0, sequence, 0, 0, 0, 0, 0, 0, 0, ssrc, 0, 0, 0, epoch, 0, 0, 0, track}, route...), nil)
+		send := func(epoch, ssrc byte, p packet) {
+			plain := []byte{0x82, 111, 0, p.sequence, 0, 0, 0, 0, 0, 0, 0, ssrc, 0, 0, 0, epoch, 0, 0, 0, p.track}
+			if p.numbered {
+				plain = append(plain, 0xbe, 0xde, 0, 1, 0x31, 0, 0, 0)
+				plain[0] = 0x92
+			}
+			plain, _ = proto.MarshalOptions{}.MarshalAppend(plain, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Route{Route: p.route}})
+			sealed, err := sealer.EncryptRTP(nil, plain, nil)
 			if _, ok := tap.Inspect(sealed, 0, new(Scratch)); err != nil || !ok {
 				t.Fatalf("the packet fits no key: %v", err)
 			}
 		}
-		tap.AddRoute([]uint32{4})
-		send(1, 4, 5, 0)
-		send(1, 6, 0, 1)
-		send(2, 4, c.sequence, c.track)
-		if found := tap.Regressions(); (len(found) > 0) != c.regressed {
-			t.Errorf("after %s on the SSRC that was left, the regressions are %v", c.name, found)
+		before := []uint32{20, 22, 24}[:c.slot:c.slot]
+		tap.AddRoute(append(before, 4))
+		send(1, 4, packet{sequence: 5, route: &signalpb.Route{Ssrcs: append(before, 6)}})
+		send(1, 6, packet{track: 1})
+		for _, p := range c.then {
+			send(2, 4, p)
+		}
+		if found := tap.Regressions(); len(found) != 1 || found[0].Offer != c.offer {
+			t.Errorf("after %s on the SSRC that was left, the regressions are %+v", name, found)
 		}
 	}
 }
