@@ -24,7 +24,7 @@ wait for the same page: the heap could grow by only 0.4 GB a second, however man
 | **The same reserve, refilled only between takeovers, and no collection during one** | Chosen. The same drains had a p99 of 65 to 81 ms |
 
 The third was tried only in a working copy. The reserve is a fixed cost of each worker, and shows in its idle memory.
-Collection is postponed for 3 s at most, so that rooms that never stop arriving cannot exhaust memory. The collection that follows could [stop the loops](bugs/3270-a-postponed-collection-stops-the-loops.md).
+Collection was postponed for 3 s at most, and then forced. That could [stop the loops](bugs/3270-a-postponed-collection-stops-the-loops.md), and [on all successors at once](bugs/4152-successors-collect-together.md), so a takeover now only raises the heap's goal.
 
 Two smaller things were in the same profile:
 

@@ -3,101 +3,89 @@ package memory
 import (
 	"context"
 	"runtime"
+	"sync"
 	"testing"
 	"time"
 )
 
-func TestBurstsThatNeverEndStillLetTheCollectorRun(t *testing.T) {
-	runtime.GC()
-	ctx, cancel := context.WithCancel(t.Context())
-	bursts, done := make(chan struct{}), make(chan struct{})
-	usual, cycles := read("/gc/gogc:percent"), read("/gc/cycles/forced:gc-cycles")
-	go func() {
-		Heap{}.Tend(ctx, bursts)
-		close(done)
-	}()
-	postponed := false
-	for read("/gc/cycles/forced:gc-cycles") == cycles {
-		bursts <- struct{}{}
+var garbage []byte
+
+func cycles() uint64 { return read("/gc/cycles/total:gc-cycles") }
+
+// discard allocates garbage in small pieces.
+func discard(bytes int) {
+	for range bytes / (32 << 10) {
 		garbage = make([]byte, 32<<10)
-		postponed = postponed || read("/gc/gogc:percent") != usual
-		time.Sleep(time.Millisecond)
-	}
-	cancel()
-	<-done
-	if after := read("/gc/gogc:percent"); !postponed || after != usual {
-		t.Errorf("postponed: %v; GOGC went from %d to %d", postponed, usual, after)
 	}
 }
 
-// collectAfterABurst lets a burst take the heap far past its usual goal, and calls meanwhile until the burst has been collected.
-func collectAfterABurst(live int, meanwhile func()) {
-	type node struct{ next *node }
-	nodes := make([]*node, live)
-	for i := range nodes {
-		nodes[i] = &node{next: nodes[i/2]}
-	}
+// tend runs Tend on a heap that has just been collected, until the test ends.
+func tend(t *testing.T) (bursts chan<- struct{}) {
 	runtime.GC()
-	goal := read("/gc/heap/goal:bytes")
+	ctx, cancel := context.WithCancel(t.Context())
+	signals, usual := make(chan struct{}), read("/gc/gogc:percent")
+	var running sync.WaitGroup
+	running.Go(func() { Heap{}.Tend(ctx, signals) })
+	t.Cleanup(func() {
+		cancel()
+		running.Wait()
+		if after := read("/gc/gogc:percent"); after != usual {
+			t.Errorf("GOGC went from %d to %d", usual, after)
+		}
+	})
+	return signals
+}
 
-	ctx, endBurst := context.WithCancel(context.Background())
-	bursts, done := make(chan struct{}), make(chan struct{})
-	go func() {
-		postponeCollection(ctx, bursts)
-		close(done)
-	}()
+// Bug 4152. Every successor of a failed worker has its burst at the same moment.
+func TestABurstIsCollectedOnlyOnceMoreGarbageHasFollowed(t *testing.T) {
+	bursts, usual, before := tend(t), read("/gc/gogc:percent"), cycles()
 	bursts <- struct{}{}
-	garbage = make([]byte, goal)
-	endBurst()
-	for {
-		select {
-		case <-done:
-			runtime.KeepAlive(nodes)
-			return
-		default:
-			meanwhile()
+	bursts <- struct{}{} // The first has taken effect.
+	discard(reserve / 2)
+	time.Sleep(burstQuiet + 2*refillEvery)
+	discard(reserve / 16)
+	if cycles() != before {
+		t.Fatal("the end of the burst brought a collection")
+	}
+	discard(2 * reserve)
+	if cycles() == before {
+		runtime.GC() // It waits for one that is under way.
+		if cycles() < before+2 {
+			t.Fatal("the garbage was never collected")
+		}
+	}
+	for deadline := time.Now().Add(10 * time.Second); read("/gc/gogc:percent") != usual; time.Sleep(refillEvery) {
+		if time.Now().After(deadline) {
+			t.Fatal("the heap's goal stayed raised after the collection")
 		}
 	}
 }
 
-var garbage []byte
-
-func TestTheHeapsGoalReturnsOnlyOnceABurstIsCollected(t *testing.T) {
-	usual, forced := read("/gc/gogc:percent"), read("/gc/cycles/forced:gc-cycles")
-	early := false
-	collectAfterABurst(300_000, func() {
-		restored := read("/gc/gogc:percent") == usual
-		collected := read("/gc/cycles/forced:gc-cycles") >= forced+2 // The first one set the goal.
-		early = early || restored && !collected
-	})
-	if early {
-		t.Error("the heap was past its goal during the collection, which stops whoever allocates")
+func TestBurstsThatNeverEndStillLetTheCollectorRun(t *testing.T) {
+	bursts, before := tend(t), cycles()
+	for discarded := 0; cycles() == before; discarded += reserve / 2 {
+		if discarded > 2*maxReserves*reserve {
+			t.Fatalf("%d MiB of garbage have not been collected", discarded>>20)
+		}
+		bursts <- struct{}{}
+		discard(reserve / 2)
 	}
 }
 
-func TestASmallBurstCostsNoCollection(t *testing.T) {
-	live := make([]byte, 16<<20)
+func TestProcessesThatHadTheSameBurstGetDifferentGoals(t *testing.T) {
 	runtime.GC()
-	cycles := read("/gc/cycles/total:gc-cycles")
-	over, endBurst := context.WithCancel(t.Context())
-	endBurst()
-	postponeCollection(over, nil)
-	if read("/gc/cycles/total:gc-cycles") != cycles {
-		t.Error("a heap that had hardly grown was collected")
+	p, before := newPostponement(), cycles()
+	defer p.end()
+	p.duringBurst(reserve)
+	discard(reserve / 2)
+	least, most := ^uint64(0), uint64(0)
+	for range 100 {
+		p.afterBurst(reserve)
+		goal := read("/gc/heap/goal:bytes")
+		least, most = min(least, goal), max(most, goal)
 	}
-	runtime.KeepAlive(live)
-}
-
-// BenchmarkAllocatingWhileABurstIsCollected reports how long a loop that allocates 16 KiB at a time stands still.
-func BenchmarkAllocatingWhileABurstIsCollected(b *testing.B) {
-	var longest time.Duration
-	for b.Loop() {
-		collectAfterABurst(8_000_000, func() {
-			began := time.Now()
-			time.Sleep(time.Millisecond)
-			garbage = make([]byte, 16<<10)
-			longest = max(longest, time.Since(began))
-		})
+	// Bug 3270. Near its goal, whoever allocates must mark until the whole collection is over.
+	if size := allocated(); cycles() != before || least < size+size/4 || most < least+size/4 {
+		t.Errorf("a heap of %d bytes had %d collections, and goals from %d to %d", size, cycles()-before, least, most)
 	}
-	b.ReportMetric(float64(longest.Milliseconds()), "ms-longest")
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/worker/owner"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -29,9 +28,6 @@ func (w *Worker) prepare(shard int, m *clusterpb.Prepare) {
 		return
 	}
 	drain := !m.Standby && !m.Routine
-	if !m.Routine {
-		actor.Signal(w.takeovers)
-	}
 	if drain {
 		w.Handoffs.Open(claim.GetOwner())
 	}

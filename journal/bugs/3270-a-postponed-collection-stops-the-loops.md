@@ -26,4 +26,4 @@ A ninth pair is left out, since its first run was void. Its second had 309 and 3
 
 **Left.** A collection still takes every idle core for 100 to 350 ms. Where three workers and a tunnel share five cores, that slowed one machine's sending by a third, and gave 114 people gaps of up to 376 ms.
 
-**Tests.** `memory.TestTheHeapsGoalReturnsOnlyOnceABurstIsCollected` and `TestASmallBurstCostsNoCollection`. `BenchmarkAllocatingWhileABurstIsCollected` gives the first row.
+**Since then** the forced collection [has gone altogether](4152-successors-collect-together.md), and its tests with it. `memory.TestProcessesThatHadTheSameBurstGetDifferentGoals` checks that the heap's goal stays well ahead of it.
