@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 
 	"github.com/lanternwork/lantern/internal/gateway/directory"
+	"github.com/lanternwork/lantern/internal/gateway/feed"
 	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/room/joining"
 
@@ -376,13 +377,14 @@ func (c *simClientConn) Restamp(epoch uint64) {
 	}
 }
 
-func (c *simClientConn) Account(epoch, first, last uint64, event []byte) {
-	feed := &signalpb.Feed{First: first, Last: last}
-	if len(event) > 0 {
-		feed.Events = []*signalpb.Event{{}}
-		mustUnmarshal(event, feed.Events[0])
+func (c *simClientConn) Account(epoch, first, last uint64, events feed.Selection) {
+	m := &signalpb.Feed{First: first, Last: last}
+	for event := range events.All() {
+		decoded := &signalpb.Event{}
+		mustUnmarshal(event.Encoded, decoded)
+		m.Events = append(m.Events, decoded)
 	}
-	c.queued = append(c.queued, &signalpb.ServerMessage{Epoch: epoch, Kind: &signalpb.ServerMessage_Feed{Feed: feed}})
+	c.queued = append(c.queued, &signalpb.ServerMessage{Epoch: epoch, Kind: &signalpb.ServerMessage_Feed{Feed: m}})
 }
 
 func (c *simClientConn) Flush() {

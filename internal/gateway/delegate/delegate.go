@@ -178,7 +178,7 @@ func (d *Delegate) OnReady(f func()) {
 	d.inbox.ready = f
 }
 
-// Poll is Next, but returns nil where that would wait.
+// Poll is Next, but returns nil where that would wait. Delegates share the events of their feeds, so nobody may change one.
 func (d *Delegate) Poll() (*signalpb.ServerMessage, error) {
 	m, err := d.inbox.take()
 	switch kind := m.GetKind().(type) {

@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/gateway/feed"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -74,14 +75,14 @@ func Nobody() Client { return nobody{} }
 
 type nobody struct{}
 
-func (nobody) Queue([]byte, ...[]byte)          {}
-func (nobody) Offer([]byte)                     {}
-func (nobody) Replace(uint32, []byte)           {}
-func (nobody) Account(_, _, _ uint64, _ []byte) {}
-func (nobody) Restamp(uint64)                   {}
-func (nobody) Flush()                           {}
-func (nobody) FlushUrgent()                     {}
-func (nobody) FlushBulk()                       {}
-func (nobody) Refuse(*signalpb.Refusal)         {}
-func (nobody) End(*signalpb.ServerMessage)      {}
-func (nobody) Attached(uint32, time.Duration)   {}
+func (nobody) Queue([]byte, ...[]byte)                  {}
+func (nobody) Offer([]byte)                             {}
+func (nobody) Replace(uint32, []byte)                   {}
+func (nobody) Account(_, _, _ uint64, _ feed.Selection) {}
+func (nobody) Restamp(uint64)                           {}
+func (nobody) Flush()                                   {}
+func (nobody) FlushUrgent()                             {}
+func (nobody) FlushBulk()                               {}
+func (nobody) Refuse(*signalpb.Refusal)                 {}
+func (nobody) End(*signalpb.ServerMessage)              {}
+func (nobody) Attached(uint32, time.Duration)           {}

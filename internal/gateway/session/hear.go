@@ -60,6 +60,7 @@ func (r *Room) Hear(now time.Time, messages ...*clusterpb.FromWorker) {
 	for _, m := range messages {
 		r.hear(now, m)
 	}
+	r.fanOut.accountAll()
 	r.flush()
 }
 
@@ -99,32 +100,6 @@ func (r *Room) recipients(m *clusterpb.FromWorker) iter.Seq[*Session] {
 	}
 }
 
-// deliver adds an event to feeds, and counts the positions since each one's last.
-func (r *Room) deliver(now time.Time, m *clusterpb.FromWorker, d *clusterpb.Delivery) {
-	var event signalpb.Event
-	if len(d.GetEvent()) > 0 && audienceOf(m) >= smallCrowd {
-		_ = proto.Unmarshal(d.GetEvent(), &event) // If it has no actor, everybody waits.
-	}
-	lingers := len(d.GetEvent()) > 0 && r.linger(now, m, event.GetJoined() != nil)
-	for s := range r.recipients(m) {
-		if d.GetPosition() <= s.position {
-			continue
-		}
-		s.client.Account(s.epoch, s.position+1, d.GetPosition(), d.GetEvent())
-		s.position = d.GetPosition()
-		if len(d.GetEvent()) > 0 {
-			s.lastEvent, s.notices.asking = s.position, false
-		}
-		switch {
-		case len(d.GetEvent()) == 0: // A mere count is not worth a packet, and leaves with the next.
-		case lingers && event.GetActor() != s.participant:
-			s.lingering = true
-		default:
-			s.flushSoon()
-		}
-	}
-}
-
 func audienceOf(m *clusterpb.FromWorker) int { return max(int(m.GetAudience()), len(m.GetSessions())) }
 
 // linger reports whether a message is for a crowd, and if so sees that a flush will follow.
@@ -155,9 +130,9 @@ func (s *Session) flushSoon() {
 func (r *Room) flush() {
 	for _, s := range r.unflushed {
 		if s.urgent {
-			s.client.FlushUrgent()
+			s.connection().FlushUrgent()
 		} else {
-			s.client.Flush()
+			s.connection().Flush()
 		}
 		s.urgent = false
 	}
@@ -169,7 +144,7 @@ func (r *Room) flushCrowd() {
 	for _, s := range r.sessions {
 		if s.lingering {
 			s.lingering = false
-			s.client.FlushBulk()
+			s.connection().FlushBulk()
 		}
 	}
 }
@@ -190,7 +165,7 @@ func (r *Room) tell(now time.Time, m *clusterpb.FromWorker, message *signalpb.Se
 		// A publisher that heard of a pause which has been called off would stop a layer that is being watched.
 		case *signalpb.ServerMessage_Demand:
 			s.urgent = true
-			s.client.Replace(kind.Demand.GetTrack(), Encode(message))
+			s.connection().Replace(kind.Demand.GetTrack(), Encode(message))
 			s.flushSoon()
 		case *signalpb.ServerMessage_Closed:
 			if m.GetTransferToken() != nil {
@@ -207,11 +182,11 @@ func (r *Room) tell(now time.Time, m *clusterpb.FromWorker, message *signalpb.Se
 			}
 			switch {
 			case message.GetLossy() != nil:
-				s.client.Offer(encoded)
+				s.connection().Offer(encoded)
 			case message.GetGuests() != nil:
-				s.client.Replace(guestListKey, encoded)
+				s.connection().Replace(guestListKey, encoded)
 			default:
-				s.client.Queue(encoded)
+				s.connection().Queue(encoded)
 			}
 			s.lingering = true
 			if !lingers {
@@ -233,6 +208,7 @@ func (r *Room) welcome(now time.Time, m *clusterpb.Welcomes) {
 
 // attached completes an Attached and sends it, which makes the session live.
 func (s *Session) attached(now time.Time, epoch uint64, m *signalpb.Attached, sharedRoster bool) {
+	s.account()
 	r := s.room
 	var handoff time.Duration
 	joined := s.joining()
@@ -268,17 +244,17 @@ func (s *Session) attached(now time.Time, epoch uint64, m *signalpb.Attached, sh
 	// A drain's media may be at the client already, which would drop the last owner's feed and hang up.
 	// The new owner has the same log, and would send the same events.
 	if m.GetSeamless() {
-		s.client.Restamp(epoch)
+		s.connection().Restamp(epoch)
 	}
 	if sharedRoster {
 		head, tail := s.subscription.roster.complete(epoch, m)
-		s.client.Queue(head, tail...)
+		s.connection().Queue(head, tail...)
 		s.flushSoon()
 	} else {
 		s.send(&signalpb.ServerMessage{Epoch: epoch, Kind: &signalpb.ServerMessage_Attached{Attached: m}})
 	}
 	s.subscription.Reach(s.number, s.participant, false)
-	s.client.Attached(s.participant, handoff)
+	s.connection().Attached(s.participant, handoff)
 	if s.readThrough != 0 {
 		s.tellReadThrough()
 	}

@@ -9,6 +9,7 @@ package session
 import (
 	"time"
 
+	"github.com/lanternwork/lantern/internal/gateway/feed"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -81,8 +82,8 @@ type Client interface {
 	Offer(encoded []byte)
 	// Replace adds an encoded ServerMessage, and drops any with the same key that has yet to leave.
 	Replace(key uint32, encoded []byte)
-	// Account adds the log positions from first to last. event is the encoded Event at last, or empty.
-	Account(epoch, first, last uint64, event []byte)
+	// Account adds the log positions from first to last. Of their events, the client is to have those selected.
+	Account(epoch, first, last uint64, events feed.Selection)
 	// Restamp gives an epoch to the feeds that have yet to leave.
 	Restamp(epoch uint64)
 	// Flush sends what is queued. FlushUrgent does so ahead of other clients' flushes, and FlushBulk after them.

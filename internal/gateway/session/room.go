@@ -37,6 +37,7 @@ type Room struct {
 	subscriptions []*subscription
 	// unflushed has the sessions that the present call must flush before it returns.
 	unflushed []*Session
+	fanOut    fanOut
 
 	// claim is the newest one heard of, from anybody. It has no owner if the
 	// room was deleted since.

@@ -97,6 +97,8 @@ type Session struct {
 	participant uint32
 	// position is the last one that the feed has accounted for.
 	position uint64
+	// unaccounted is the end of that feed, which the client has yet to be given.
+	unaccounted unaccounted
 	// lastEvent is the position of the feed's last event. readThrough is the client's own, if it was short of that.
 	lastEvent, readThrough uint64
 	route                  routeMemory
@@ -206,7 +208,7 @@ func (s *Session) request(m *signalpb.Request) {
 	switch {
 	// The worker would refuse it too, but may have just gone silent, and then nobody could.
 	case onlyCopy && store.Outage != nil:
-		s.client.Refuse(&signalpb.Refusal{Counter: counter, Final: repeated, Error: store.Outage})
+		s.connection().Refuse(&signalpb.Refusal{Counter: counter, Final: repeated, Error: store.Outage})
 	case s.state == live:
 		s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Request{Request: m}, StoreAvailable: store.Expected})
 	case onlyCopy && len(s.dropped) < maxRemembered:
@@ -224,7 +226,7 @@ func (s *Session) expectRepeat(counter uint64) {
 func (s *Session) refuseUnsent(store Store) {
 	for _, refusal := range s.dropped {
 		refusal.Error = store.Outage
-		s.client.Refuse(refusal)
+		s.connection().Refuse(refusal)
 	}
 	s.dropped = nil
 	switch {
@@ -244,7 +246,7 @@ func (s *Session) pass(m *clusterpb.ToWorker) {
 }
 
 func (s *Session) send(m *signalpb.ServerMessage) {
-	s.client.Queue(Encode(m))
+	s.connection().Queue(Encode(m))
 	s.flushSoon()
 }
 
@@ -261,10 +263,11 @@ func (s *Session) detach() {
 	if s.subscription == nil {
 		return
 	}
+	s.account()
 	// Once the next epoch's media has come, the client drops this epoch's messages.
 	if s.lingering {
 		s.lingering = false
-		s.client.Flush()
+		s.connection().Flush()
 	}
 	s.room.unsubscribe(s)
 	s.state = detached
@@ -315,7 +318,7 @@ func (s *Session) finish(last *signalpb.ServerMessage) {
 		last = Goodbye(Failure(signalpb.Error_CODE_GONE, "%s, and this client is too old to join again by itself: upgrade it", last.GetClosed().GetMessage()))
 	}
 	if s.state != ended {
-		s.client.End(last)
+		s.connection().End(last)
 		s.detach()
 		s.state = ended
 		s.room.remove(s)

@@ -42,6 +42,7 @@ func (r *Room) unsubscribe(s *Session) {
 	sub := s.subscription
 	sub.Forget(s.number)
 	delete(r.numbered, s.number)
+	r.fanOut.recent = nil
 	s.subscription, s.number = nil, 0
 	sub.sessions--
 	r.dropIfUnused(sub)

@@ -4,25 +4,31 @@ import (
 	"testing"
 	"unsafe"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
+	"github.com/lanternwork/lantern/internal/gateway/feed"
 )
 
-// Bug 4100. An event's bytes are shared, but each socket keeps a slice header of its own for it.
+// Bug 4100. An event's bytes are shared, and what a socket keeps to find them must be counted, or be next to nothing.
 func TestSmallEventsCostAStalledClientNoMoreThanItsBacklog(t *testing.T) {
-	knownbug.Expect(t, "in slice headers alone")
-	w, event := newWire(), make([]byte, 12)
-	w.open(0)
-	const headerSize = int(unsafe.Sizeof(event))
-	held := 0
-	for position := uint64(1); position <= maxBacklog && !w.socket.output.lagged; position++ {
-		held = 0
-		for _, queued := range w.socket.output.queue {
-			held += cap(queued.feed.events) * headerSize
+	for name, c := range map[string]struct {
+		keep func([]byte) feed.Selection
+		most int
+	}{
+		"events of its own": {feed.Single, maxBacklog / 2},
+		"events of a crowd": {new(feed.Log).Add, maxBacklog / 8},
+	} {
+		w, event := newWire(), make([]byte, 12)
+		w.open(0)
+		most := 0
+		for position := uint64(1); position <= maxBacklog && !w.socket.output.lagged; position++ {
+			held := 0
+			for i := range w.socket.output.queue {
+				held += cap(w.socket.output.queue[i].feed.events) * int(unsafe.Sizeof(feed.Selection{}))
+			}
+			most = max(most, held)
+			w.socket.Account(1, position, position, c.keep(event))
 		}
-		w.socket.Account(1, position, position, event)
-	}
-	// The margin is for the spare capacity of the slices.
-	if held > maxBacklog*3/2 {
-		t.Errorf("the socket held %d bytes in slice headers alone, and its backlog is limited to %d", held, maxBacklog)
+		if most > c.most || !w.socket.output.lagged {
+			t.Errorf("%s: the socket held %d bytes in selections, want %d at most. Cut off: %v", name, most, c.most, w.socket.output.lagged)
+		}
 	}
 }

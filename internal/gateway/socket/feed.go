@@ -1,8 +1,13 @@
 package socket
 
-import "google.golang.org/protobuf/encoding/protowire"
+import (
+	"github.com/gobwas/ws"
+	"google.golang.org/protobuf/encoding/protowire"
 
-// fullFeed is the size at which a Feed takes no more events.
+	"github.com/lanternwork/lantern/internal/gateway/feed"
+)
+
+// fullFeed is the size to which a Feed may grow.
 const fullFeed = 64 << 10
 
 // Field numbers in signal.proto.
@@ -14,47 +19,51 @@ const (
 	feedEvents         = 3
 )
 
-// feed is a Feed whose events stay encoded, and are shared by all their recipients.
-type feed struct {
+// feedMessage is a Feed whose events stay encoded, and are shared by all their recipients.
+type feedMessage struct {
 	epoch, first, last uint64
-	events             [][]byte
-	size               int
+	events             []feed.Selection
+	// size is the bytes of the events and of the selections.
+	size int
 }
 
-// takes reports whether the positions from first on may be added.
-func (f *feed) takes(epoch, first uint64) bool {
-	return f.last != 0 && f.epoch == epoch && f.last+1 == first && f.size < fullFeed
+// takes reports whether the positions from first on may be added, with their events.
+func (f *feedMessage) takes(epoch, first uint64, events feed.Selection) bool {
+	return f.last != 0 && f.epoch == epoch && f.last+1 == first && f.size+events.Size() <= fullFeed
 }
 
-func (f *feed) add(last uint64, event []byte) {
-	f.last = last
-	if len(event) > 0 {
-		f.events = append(f.events, event)
-		f.size += len(event)
+// add returns by how much the size has grown.
+func (f *feedMessage) add(last uint64, events feed.Selection) (grown int) {
+	f.last, grown = last, events.Size()
+	if n := len(f.events); events.Len() > 0 && (n == 0 || !f.events[n-1].Extend(events)) {
+		f.events, grown = append(f.events, events), grown+events.Overhead()
 	}
+	f.size += grown
+	return grown
 }
 
 // feedSize is that of the encoded Feed. Every tag takes one byte.
-func (f *feed) feedSize() int {
+func (f *feedMessage) feedSize() int {
 	size := 2 + protowire.SizeVarint(f.first) + protowire.SizeVarint(f.last)
-	for _, event := range f.events {
-		size += 1 + protowire.SizeBytes(len(event))
+	for _, events := range f.events {
+		for event := range events.All() {
+			size += 1 + protowire.SizeBytes(len(event.Encoded))
+		}
 	}
 	return size
 }
 
-// encodedSize is that of the ServerMessage that holds the feed.
-func (f *feed) encodedSize() int {
-	return 2 + protowire.SizeVarint(f.epoch) + protowire.SizeBytes(f.feedSize())
-}
-
-// appendTo encodes that ServerMessage.
-func (f *feed) appendTo(b []byte) []byte {
+// appendFrame encodes a frame with the ServerMessage that holds the feed.
+func (f *feedMessage) appendFrame(b []byte) []byte {
+	size := f.feedSize()
+	b = appendHeader(b, ws.OpBinary, 2+protowire.SizeVarint(f.epoch)+protowire.SizeBytes(size))
 	b = appendNumber(b, serverMessageEpoch, f.epoch)
-	b = protowire.AppendVarint(protowire.AppendTag(b, serverMessageFeed, protowire.BytesType), uint64(f.feedSize()))
+	b = protowire.AppendVarint(protowire.AppendTag(b, serverMessageFeed, protowire.BytesType), uint64(size))
 	b = appendNumber(appendNumber(b, feedFirst, f.first), feedLast, f.last)
-	for _, event := range f.events {
-		b = protowire.AppendBytes(protowire.AppendTag(b, feedEvents, protowire.BytesType), event)
+	for _, events := range f.events {
+		for event := range events.All() {
+			b = protowire.AppendBytes(protowire.AppendTag(b, feedEvents, protowire.BytesType), event.Encoded)
+		}
 	}
 	return b
 }

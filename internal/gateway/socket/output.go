@@ -36,7 +36,7 @@ type item struct {
 	key  uint32
 	head []byte
 	tail [][]byte
-	feed feed
+	feed feedMessage
 }
 
 func (i *item) size() int { return itemCost + i.encodedSize() + i.feed.size }
@@ -114,12 +114,12 @@ func (o *output) take(buffer []byte) []byte {
 			o.queue, o.due = nil, false
 			return buffer
 		}
-		if len(buffer) >= turnOutput {
+		next := &o.queue[0]
+		if len(buffer) > 0 && len(buffer)+next.feed.size >= turnOutput {
 			return buffer
 		}
-		next := &o.queue[0]
 		if next.feed.last != 0 {
-			buffer = next.feed.appendTo(appendHeader(buffer, next.op, next.feed.encodedSize()))
+			buffer = next.feed.appendFrame(buffer)
 		} else {
 			buffer, o.part, o.rest = appendHeader(buffer, next.op, next.encodedSize()), next.head, next.tail
 		}

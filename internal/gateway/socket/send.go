@@ -7,6 +7,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/lanternwork/lantern/internal/gateway/feed"
 	"github.com/lanternwork/lantern/internal/tick"
 )
 
@@ -97,21 +98,19 @@ func (s *Socket) Offer(encoded []byte) bool {
 	return taken
 }
 
-// Account queues the log positions from first to last, where event is the
-// encoded Event at last, or empty. It extends a Feed that has not left yet,
-// so a client that is behind gets fewer and larger messages.
-func (s *Socket) Account(epoch, first, last uint64, event []byte) {
+// Account queues the log positions from first to last, with those of their events that are for the client.
+// It extends a Feed that has not left yet, so a client that is behind gets fewer and larger messages.
+func (s *Socket) Account(epoch, first, last uint64, events feed.Selection) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	o := &s.output
 	if !o.admit() {
 		return
 	}
-	if n := len(o.queue); n == 0 || !o.queue[n-1].feed.takes(epoch, first) {
-		o.push(item{op: ws.OpBinary, feed: feed{epoch: epoch, first: first}})
+	if n := len(o.queue); n == 0 || !o.queue[n-1].feed.takes(epoch, first, events) {
+		o.push(item{op: ws.OpBinary, feed: feedMessage{epoch: epoch, first: first}})
 	}
-	o.queue[len(o.queue)-1].feed.add(last, event)
-	o.backlog += len(event)
+	o.backlog += o.queue[len(o.queue)-1].feed.add(last, events)
 }
 
 // Restamp gives an epoch to the Feeds that have not left yet, and puts them last, so that no older epoch follows them.

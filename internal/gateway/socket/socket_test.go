@@ -15,6 +15,7 @@ import (
 	"github.com/gobwas/ws"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/gateway/feed"
 	"github.com/lanternwork/lantern/internal/tick"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -293,6 +294,7 @@ func FuzzOutput(f *testing.F) {
 		w := newWire()
 		w.open(0)
 		var want, got []string
+		var log feed.Log
 		position := uint64(0)
 		for step := range slices.Chunk(script[:min(len(script), 80)&^1], 2) {
 			text := strings.Repeat(string(rune('a'+len(want)%26)), 1+int(step[1])*int(step[1]))
@@ -302,7 +304,11 @@ func FuzzOutput(f *testing.F) {
 				w.socket.Queue(encoded[:len(encoded)/3], encoded[len(encoded)/3:])
 				want = append(want, text)
 			case 1:
-				w.socket.Account(7, position+1, position+2, marshal(&signalpb.Event{Kind: &signalpb.Event_Metadata{Metadata: &signalpb.Metadata{Value: text}}}))
+				keep := log.Add
+				if step[1]%4 == 3 {
+					keep = feed.Single
+				}
+				w.socket.Account(7, position+1, position+2, keep(marshal(&signalpb.Event{Kind: &signalpb.Event_Metadata{Metadata: &signalpb.Metadata{Value: text}}})))
 				position, want = position+2, append(want, text)
 			case 2:
 				w.feed(frame(ws.OpPing, true, ""), 100)
@@ -358,9 +364,9 @@ func TestWhatIsQueuedWaitsForAFlushAndLeavesInOneWrite(t *testing.T) {
 
 func TestRestampedFeedsLeaveLast(t *testing.T) {
 	w := newWire()
-	w.socket.Account(7, 1, 2, nil)
+	w.socket.Account(7, 1, 2, feed.Selection{})
 	w.socket.Queue(marshal(&signalpb.ServerMessage{Epoch: 7}), nil)
-	w.socket.Account(7, 3, 4, nil)
+	w.socket.Account(7, 3, 4, feed.Selection{})
 	w.socket.Restamp(8)
 	w.socket.Flush()
 	w.settle()

@@ -16,21 +16,17 @@ import (
 const (
 	// A client with more than lossyBacklog bytes on their way gets no lossy packets. With maxBacklog, which is above a room's burst, it must join again.
 	lossyBacklog, maxBacklog = 64 << 10, 16 << 20
-	// sendWindow bounds the bytes that SCTP has in hand. The rest of a backlog can be read from the feed again.
-	sendWindow = 256 << 10
+	// sendWindow bounds the bytes that SCTP has in hand, and maxSent the packets, since each takes far more memory
+	// than a small one's bytes. The rest of a backlog can be read from the feed again.
+	sendWindow, maxSent = 256 << 10, 1024
 	// A token's position is renewed once deliveries have paused for deliveredRenewal, since a client forgets how far it has come
 	// 30 s after the last. In any case it is renewed after positionRenewal, which is well within the history that a room keeps.
 	deliveredRenewal, positionRenewal = 2 * time.Second, 10 * time.Second
 )
 
-// parcel is a reliable packet for the client.
+// parcel is a reliable packet that has been sent.
 type parcel struct {
-	position uint64
-	// sender is 0 for the app's server, and for somebody hidden, of whom no client is told.
-	sender     uint32
-	fromServer bool
-	encoded    []byte
-	// receipt is set once it has been sent.
+	*packet
 	receipt datachannel.Receipt
 }
 
@@ -41,10 +37,11 @@ type deliveries struct {
 	to   *connection
 	news *news
 	// sent have yet to be acknowledged, and held to be sent. heldBytes is the size of those.
-	sent, held []parcel
-	heldBytes  int
+	sent      []parcel
+	held      []*packet
+	heldBytes int
 	// lossy has the lossy packets that wait for the client to know their senders, and lossyBytes their size.
-	lossy      []parcel
+	lossy      []*packet
 	lossyBytes int
 	// Nothing is sent while the gateway is withholding it for a successor, or while a resume may yet become a rejoin.
 	withholding, resuming bool
@@ -78,18 +75,20 @@ func (ds *deliveries) encode(sender *signalpb.Participant, m *signalpb.AppMessag
 
 // add takes a message with the sender by whom the client is to know it, or nil if no roster has her.
 func (ds *deliveries) add(event *signalpb.Event, listed *signalpb.Participant) {
-	p := parcel{position: max(event.GetPosition(), 1), sender: listed.GetId(), fromServer: event.GetActor() == 0}
-	inHand := p.position <= ds.had
-	if inHand && (ds.handed == nil || p.position <= ds.floor) {
+	position := max(event.GetPosition(), 1)
+	inHand := position <= ds.had
+	if inHand && (ds.handed == nil || position <= ds.floor) {
 		return
 	}
-	p.encoded = ds.encode(cmp.Or(listed, ds.sender(event.GetActor())), event.GetMessage(), p.position)
+	p := ds.server.packets.share(ds.meeting, event, listed, func() *packet {
+		encoded := ds.encode(cmp.Or(listed, ds.sender(event.GetActor())), event.GetMessage(), position)
+		return &packet{position: position, sender: listed.GetId(), fromServer: event.GetActor() == 0, encoded: encoded}
+	})
 	if p.encoded == nil {
 		return
 	}
 	if inHand {
-		p.receipt = *ds.handed
-		ds.sent = append(ds.sent, p)
+		ds.sent = append(ds.sent, parcel{p, *ds.handed})
 		return
 	}
 	ds.held, ds.heldBytes = append(ds.held, p), ds.heldBytes+len(p.encoded)
@@ -105,7 +104,7 @@ func (ds *deliveries) addLossy(m *signalpb.LossyMessage) {
 	case ds.news.knows(sender):
 		ds.sendLossy(encoded)
 	case ds.socket != nil && ds.lossyBytes < lossyBacklog && !ds.news.withheld[sender]:
-		ds.lossy, ds.lossyBytes = append(ds.lossy, parcel{sender: sender, encoded: encoded}), ds.lossyBytes+len(encoded)
+		ds.lossy, ds.lossyBytes = append(ds.lossy, &packet{sender: sender, encoded: encoded}), ds.lossyBytes+len(encoded)
 	}
 }
 
@@ -119,7 +118,7 @@ func (ds *deliveries) sendLossy(encoded []byte) {
 func (ds *deliveries) flushLossy() {
 	for len(ds.lossy) > 0 && ds.news.introduce(ds.lossy[0].sender) {
 		p := ds.lossy[0]
-		ds.lossy[0], ds.lossy, ds.lossyBytes = parcel{}, ds.lossy[1:], ds.lossyBytes-len(p.encoded)
+		ds.lossy[0], ds.lossy, ds.lossyBytes = nil, ds.lossy[1:], ds.lossyBytes-len(p.encoded)
 		if ds.roster.Participant(p.sender) != nil {
 			ds.sendLossy(p.encoded)
 		}
@@ -140,17 +139,19 @@ func (ds *deliveries) settle() {
 
 // takeBack has the packets sent again that were in the hands of an association which is gone.
 func (ds *deliveries) takeBack() {
+	var again []*packet
 	for _, p := range ds.sent {
+		again = append(again, p.packet)
 		ds.had, ds.heldBytes = min(ds.had, p.position-1), ds.heldBytes+len(p.encoded)
 	}
-	ds.sent, ds.held, ds.handed = nil, slices.Concat(ds.sent, ds.held), nil
+	ds.sent, ds.held, ds.handed = nil, append(again, ds.held...), nil
 }
 
 // flush returns when it can go on, or zero.
 func (ds *deliveries) flush() time.Time {
 	ds.flushLossy()
 	renewing := ds.to.renewal == keysDropped || ds.to.renewal == shaking
-	for len(ds.held) > 0 && ds.to.channels.Pending() < sendWindow {
+	for len(ds.held) > 0 && ds.to.channels.Pending() < sendWindow && len(ds.sent) < maxSent {
 		p := ds.held[0]
 		switch {
 		case !ds.news.introduce(p.sender), ds.holdsBack(), renewing:
@@ -163,8 +164,7 @@ func (ds *deliveries) flush() time.Time {
 			ds.to.channels.Send(reliableLabel, session.Encode(&livekitpb.DataPacket{ParticipantSid: ds.meeting.ParticipantSID(0), Sequence: uint32(p.position)}))
 		}
 		ds.pop()
-		p.receipt = ds.to.channels.Receipt()
-		ds.sent, ds.inheriting = append(ds.sent, p), false
+		ds.sent, ds.inheriting = append(ds.sent, parcel{p, ds.to.channels.Receipt()}), false
 	}
 	return time.Time{}
 }
@@ -176,7 +176,7 @@ func (ds *deliveries) holdsBack() bool { return ds.withholding || ds.resuming }
 
 func (ds *deliveries) pop() {
 	ds.heldBytes -= len(ds.held[0].encoded)
-	ds.held[0], ds.held = parcel{}, ds.held[1:]
+	ds.held[0], ds.held = nil, ds.held[1:]
 }
 
 // sync takes a resumed client's word for the packets that it has had.
@@ -201,11 +201,14 @@ func (ds *deliveries) sync(m *livekitpb.Sync) {
 
 // lastOf returns the position of somebody's last packet that the client has yet to acknowledge, or 0.
 func (ds *deliveries) lastOf(sender uint32) uint64 {
-	for _, list := range [][]parcel{ds.held, ds.sent} {
-		for _, p := range slices.Backward(list) {
-			if p.sender == sender {
-				return p.position
-			}
+	for _, p := range slices.Backward(ds.held) {
+		if p.sender == sender {
+			return p.position
+		}
+	}
+	for _, p := range slices.Backward(ds.sent) {
+		if p.sender == sender {
+			return p.position
 		}
 	}
 	return 0
@@ -217,7 +220,12 @@ func (ds *deliveries) owes(position uint64) bool {
 }
 
 // acknowledged returns the position through which the client has acknowledged every packet.
-func (ds *deliveries) acknowledged() uint64 { return ds.before(ds.sent, ds.held) }
+func (ds *deliveries) acknowledged() uint64 {
+	if len(ds.sent) > 0 {
+		return max(ds.sent[0].position-1, ds.floor)
+	}
+	return ds.beforeHeld()
+}
 
 // progress also returns the position through which every packet has left the gateway whole. With no deliveries, both are 0.
 func (ds *deliveries) progress() (acknowledged, sent uint64) {
@@ -232,14 +240,12 @@ func (ds *deliveries) progress() (acknowledged, sent uint64) {
 }
 
 // unsent returns the position after which SCTP has been given no packet.
-func (ds *deliveries) unsent() uint64 { return max(ds.before(ds.held), ds.had) }
+func (ds *deliveries) unsent() uint64 { return max(ds.beforeHeld(), ds.had) }
 
-// before returns the position from which a successor must read to have some parcels, and all later ones.
-func (ds *deliveries) before(parcels ...[]parcel) uint64 {
-	for _, list := range parcels {
-		if len(list) > 0 {
-			return max(list[0].position-1, ds.floor)
-		}
+// beforeHeld returns the position from which a successor must read to have the packets that are held, and all later ones.
+func (ds *deliveries) beforeHeld() uint64 {
+	if len(ds.held) > 0 {
+		return max(ds.held[0].position-1, ds.floor)
 	}
 	return max(ds.position, ds.floor)
 }

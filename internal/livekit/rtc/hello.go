@@ -15,11 +15,10 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/lanternwork/lantern/internal/bearer"
 	"github.com/lanternwork/lantern/internal/livekit/access"
 	"github.com/lanternwork/lantern/internal/room/summary"
+	"github.com/lanternwork/lantern/internal/untrusted"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -98,7 +97,7 @@ func unpackHello(text string) (*livekitpb.Hello, error) {
 		return nil, err
 	}
 	var packed livekitpb.PackedHello
-	if err := proto.Unmarshal(encoded, &packed); err != nil {
+	if err := untrusted.Unmarshal(encoded, &packed); err != nil {
 		return nil, err
 	}
 	encoded = packed.GetHello()
@@ -112,5 +111,5 @@ func unpackHello(text string) (*livekitpb.Hello, error) {
 		}
 	}
 	h := new(livekitpb.Hello)
-	return h, proto.Unmarshal(encoded, h)
+	return h, untrusted.Unmarshal(encoded, h)
 }

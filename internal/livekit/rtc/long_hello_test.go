@@ -9,13 +9,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 )
 
-// Bug 4102. A hello's bytes are bounded, but what they decode to is not.
+// Bug 4102. A bound on a hello's bytes is none on what they decode to.
 func TestASmallHelloDoesNotUnpackToAHugeNumberOfTracks(t *testing.T) {
-	knownbug.Expect(t, "was unpacked to")
 	const tracks = 100_000
 	one, err := proto.Marshal(&livekitpb.Hello{Tracks: []*livekitpb.AddTrack{{}}})
 	if err != nil {

@@ -74,6 +74,7 @@ type Server struct {
 	// refusals has the errors of recent joins, by token.
 	refusals sync.Map
 	people   people
+	packets  packets
 	// listeners has each open socket's as a key.
 	listeners sync.Map
 

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	websocket "github.com/lanternwork/lantern/internal/gateway/socket"
+	"github.com/lanternwork/lantern/internal/untrusted"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 )
 
@@ -96,7 +96,7 @@ func (l *listener) Receive(encoded []byte) (pause time.Duration) {
 	if pause > 0 {
 		return pause
 	}
-	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, m); err != nil {
+	if err := untrusted.Unmarshal(encoded, m); err != nil {
 		l.Reject(err)
 		return 0
 	}
