@@ -2,6 +2,7 @@ package share
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -23,7 +24,7 @@ type Controls struct {
 	Traffic  []Traffic
 }
 
-// Traffic is how many packets a host's interfaces had passed by some time.
+// Traffic is how many packets a host had sent and received by some time.
 type Traffic struct {
 	At      time.Duration
 	Packets uint64
@@ -39,13 +40,35 @@ func (s *Share) startControls() (err error) {
 }
 
 func (s *Share) countTraffic(ctx context.Context) {
+	interfaces, _ := sockets.Interfaces() // Without them, all are counted.
+	own := interfaceOf(s.cfg.Cluster.Hosts[s.cfg.Cluster.Host].IP, interfaces)
 	for more := true; more; more = Sleep(ctx, sampleEvery) {
-		if all, err := sockets.IOCounters(false); err == nil {
-			s.mu.Lock()
-			s.traffic = append(s.traffic, Traffic{time.Since(s.born), all[0].PacketsRecv + all[0].PacketsSent})
-			s.mu.Unlock()
+		all, err := sockets.IOCounters(true)
+		if err != nil {
+			continue
+		}
+		sample := Traffic{At: time.Since(s.born)}
+		for _, counts := range all {
+			if own == "" || counts.Name == own {
+				sample.Packets += counts.PacketsRecv + counts.PacketsSent
+			}
+		}
+		s.mu.Lock()
+		s.traffic = append(s.traffic, sample)
+		s.mu.Unlock()
+	}
+}
+
+// interfaceOf names the interface that has an address, or is empty. A tunnel's packets pass others too.
+func interfaceOf(address netip.Addr, interfaces sockets.InterfaceStatList) string {
+	for _, i := range interfaces {
+		for _, a := range i.Addrs {
+			if prefix, err := netip.ParsePrefix(a.Addr); err == nil && prefix.Addr() == address {
+				return i.Name
+			}
 		}
 	}
+	return ""
 }
 
 // Controls returns what this host's controls have measured.

@@ -4,9 +4,11 @@ import (
 	"encoding/binary"
 	"encoding/gob"
 	"io"
-	"net"
 	"net/netip"
+	"runtime"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/actor"
 )
 
 // A probe has its host's number, when its sender began, and the time since then.
@@ -52,43 +54,57 @@ func probe(questions *gob.Decoder, out io.Writer) error {
 	if err := questions.Decode(&paths); err != nil {
 		return err
 	}
-	socket, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(paths.Listen))
+	socket, err := listen(paths.Listen)
 	if err != nil {
 		return err
 	}
+	measured := &record{measurements: measurements{Spans{}, map[int][]Delay{}}}
 	began := time.Now()
+	e := &ear{measured: measured, began: began, heard: map[int]time.Time{}, queues: map[int]queue{}, throttled: throttling()}
 	go func() {
 		own := binary.BigEndian.AppendUint32(make([]byte, 0, probeSize), uint32(paths.Host))
 		own = binary.BigEndian.AppendUint64(own, uint64(began.UnixNano()))
-		for range time.Tick(probeEvery) {
+		for {
 			for _, peer := range paths.Peers {
-				_, _ = socket.WriteToUDPAddrPort(binary.BigEndian.AppendUint64(own, uint64(time.Since(began))), peer) // The peer measures the loss.
+				socket.send(binary.BigEndian.AppendUint64(own, uint64(time.Since(began))), peer)
 			}
-		}
-	}()
-	measured := &record{measurements: measurements{Spans{}, map[int][]Delay{}}}
-	go func() {
-		heard, queues, throttled := map[int]time.Time{}, map[int]queue{}, throttling()
-		for datagram := make([]byte, 2*probeSize); ; {
-			n, err := socket.Read(datagram)
-			host, now := int(binary.BigEndian.Uint32(datagram)), time.Now()
-			if _, known := paths.Peers[host]; err != nil || n != probeSize || !known {
-				continue
-			}
-			if last, before := heard[host]; before && now.Sub(last) >= probeEvery+least {
-				counts := throttling()
-				if counts == throttled {
-					measured.add(host, Span{last.Add(probeEvery), now})
+			for datagram, came := range socket.waiting {
+				if len(datagram) == probeSize && paths.Peers[senderOf(datagram)].IsValid() {
+					e.hear(datagram, came)
 				}
-				throttled = counts
 			}
-			heard[host] = now
-			q := queues[host]
-			if q.observe(binary.BigEndian.Uint64(datagram[4:]), time.Duration(binary.BigEndian.Uint64(datagram[12:])), now.Sub(began)) {
-				measured.addDelay(host, Delay{now, q.delay})
-			}
-			queues[host] = q
+			// After any other sleep, Go's monitor thread wakes a dozen times.
+			runtime.Gosched()
+			actor.Rest(probeEvery - time.Since(began)%probeEvery)
 		}
 	}()
 	return measured.serve(questions, out, func() {})
+}
+
+func senderOf(datagram []byte) (host int) { return int(binary.BigEndian.Uint32(datagram)) }
+
+// ear turns the arrivals of probes into silences and delays.
+type ear struct {
+	measured  *record
+	began     time.Time
+	heard     map[int]time.Time
+	queues    map[int]queue
+	throttled string
+}
+
+func (e *ear) hear(datagram []byte, came time.Time) {
+	host := senderOf(datagram)
+	if last, before := e.heard[host]; before && came.Sub(last) >= probeEvery+least {
+		counts := throttling()
+		if counts == e.throttled {
+			e.measured.add(host, Span{last.Add(probeEvery), came})
+		}
+		e.throttled = counts
+	}
+	e.heard[host] = came
+	q := e.queues[host]
+	if q.observe(binary.BigEndian.Uint64(datagram[4:]), time.Duration(binary.BigEndian.Uint64(datagram[12:])), came.Sub(e.began)) {
+		e.measured.addDelay(host, Delay{came, q.delay})
+	}
+	e.queues[host] = q
 }

@@ -46,7 +46,9 @@ func TestTheStopsOfSeveralCoresDoNotAddUp(t *testing.T) {
 	}
 }
 
-func TestAProberNotesItsPeersSilence(t *testing.T) {
+// twoProbers returns the ends of a path, once they have heard each other.
+func twoProbers(t *testing.T) (probers [2]*Prober) {
+	t.Helper()
 	var addresses [2]netip.AddrPort
 	for i := range addresses {
 		socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
@@ -56,7 +58,6 @@ func TestAProberNotesItsPeersSilence(t *testing.T) {
 		addresses[i] = socket.LocalAddr().(*net.UDPAddr).AddrPort()
 		socket.Close()
 	}
-	var probers [2]*Prober
 	for i := range probers {
 		p, err := Paths{Host: i, Listen: addresses[i], Peers: map[int]netip.AddrPort{1 - i: addresses[1-i]}}.Start()
 		if err != nil {
@@ -64,10 +65,15 @@ func TestAProberNotesItsPeersSilence(t *testing.T) {
 		} else if p == nil {
 			t.Skip("real-time priority is refused")
 		}
-		defer p.Close()
+		t.Cleanup(p.Close)
 		probers[i] = p
 	}
 	time.Sleep(stopped)
+	return probers
+}
+
+func TestAProberNotesItsPeersSilence(t *testing.T) {
+	probers := twoProbers(t)
 	from := time.Now()
 	halt(t, probers[1].child, func() {})
 	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(nap) {
@@ -76,6 +82,23 @@ func TestAProberNotesItsPeersSilence(t *testing.T) {
 			return
 		} else if err != nil || time.Now().After(deadline) {
 			t.Fatalf("a stop of %v measured %v: %v", stopped, total, err)
+		}
+	}
+}
+
+// The path went on working, and the control of the core is there to say who else stood still.
+func TestAProbersOwnStopIsNoSilenceOfThePath(t *testing.T) {
+	probers := twoProbers(t)
+	w := Watch(t)
+	halt(t, probers[0].child, func() {})
+	time.Sleep(stopped)
+	silences, _, err := probers[0].Measured()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, s := range silences.Within(w.began, time.Now()) {
+		if silent := s.To.Sub(s.From); silent >= stopped-2*least {
+			w.Missed("its own stop of %v counted as a silence of %v", stopped, silent)
 		}
 	}
 }
