@@ -229,7 +229,7 @@ func (c *capture) shoot() {
 }
 
 // bitrates returns the publisher's estimate of its uplink, and the part of that which this track may use.
-// A camera and a screen share what sound leaves of it, in proportion to their bitrates.
+// A camera and a screen share what sound, parity and repairs leave of it, in proportion to their bitrates.
 func (c *capture) bitrates(now time.Duration) (estimated, available int) {
 	const soundBitrate = 64_000
 	r, own, all := c.p.room, 0, 0
@@ -243,7 +243,7 @@ func (c *capture) bitrates(now time.Duration) (estimated, available int) {
 		own = scenario.ScreenBitrate
 	}
 	estimated = estimate(r.group.Network.Uplink, all+soundBitrate, r.g.measured(now))
-	return estimated, max(estimated-soundBitrate, estimated/4) * own / all
+	return estimated, c.p.sockets.forFrames(max(estimated-soundBitrate, estimated/4)) * own / all
 }
 
 func (c *capture) write(frame *check.Frame) {

@@ -16,6 +16,9 @@ const (
 	pacerBurst = 44 * time.Millisecond
 )
 
+// longestQueue is libwebrtc's. Its pacer speeds up so that the packets in its queue wait no longer on average.
+const longestQueue = 2 * time.Second
+
 // These follow the streams of a camera's layers.
 const screenStream, repairStream = 3, 4
 
@@ -33,6 +36,9 @@ type pacer struct {
 	streams [repairStream + 1]pacedStream
 	// writing is the stream whose frame the client is sending now, or nil.
 	writing *pacedStream
+	// written says that the frame's last packet has come, so that the rest are parity.
+	written    bool
+	protection protection
 }
 
 type pacedStream struct {
@@ -45,7 +51,7 @@ type pacedStream struct {
 // begin has the video packets up to the next end pass through a stream.
 func (p *pacer) begin(stream, estimate int, left func(at time.Duration)) {
 	p.writing, p.rate = &p.streams[stream], int(pacingFactor*float64(estimate))
-	p.writing.next = left
+	p.writing.next, p.written = left, false
 }
 
 func (p *pacer) end() { p.writing = nil }
@@ -68,11 +74,12 @@ func (p *pacer) take(datagram []byte, to netip.AddrPort, now time.Duration) bool
 	if s == nil || !video {
 		return false
 	}
+	p.protection.count(len(datagram), repair || p.written, now)
 	if endsFrame(datagram) {
-		s.left = append(s.left, s.next)
+		s.left, p.written = append(s.left, s.next), p.written || !repair
 	}
 	if p.waiting == 0 && p.link.busy-now <= pacerBurst {
-		p.pass(s, datagram, now)
+		p.pass(s, datagram, p.rate, now)
 		return true
 	}
 	s.add(datagram, passage{lands: now}, check.Never)
@@ -112,8 +119,8 @@ func (p *pacer) holds(sequence uint16) bool {
 
 func endsFrame(packet []byte) bool { return packet[1]&0x80 != 0 }
 
-func (p *pacer) pass(s *pacedStream, datagram []byte, now time.Duration) {
-	p.link.send(len(datagram), now, p.rate, check.Never)
+func (p *pacer) pass(s *pacedStream, datagram []byte, rate int, now time.Duration) {
+	p.link.send(len(datagram), now, rate, check.Never)
 	p.send(datagram, p.to, now)
 	if endsFrame(datagram) {
 		s.leave(1, now)
@@ -133,6 +140,7 @@ func (s *pacedStream) leave(frames int, now time.Duration) {
 // release sends the bursts whose time has come.
 func (p *pacer) release(now time.Duration) {
 	for p.waiting > 0 && p.link.busy <= now {
+		rate := max(p.rate, p.drainRate(p.link.busy))
 		for at := p.link.busy; p.waiting > 0 && p.link.busy-at <= pacerBurst; {
 			p.turn = (p.turn + 1) % len(p.streams)
 			if len(p.streams[repairStream].flights) > 0 {
@@ -140,7 +148,7 @@ func (p *pacer) release(now time.Duration) {
 			}
 			if s := &p.streams[p.turn]; len(s.flights) > 0 {
 				p.waiting--
-				p.pass(s, s.flights[0].bytes(), at)
+				p.pass(s, s.flights[0].bytes(), rate, at)
 				s.drop(1)
 			}
 		}
@@ -148,6 +156,18 @@ func (p *pacer) release(now time.Duration) {
 	if p.waiting > 0 {
 		p.alarm.set(p.link.busy)
 	}
+}
+
+// drainRate is the least at which the queue leaves within longestQueue. It must not be empty.
+func (p *pacer) drainRate(now time.Duration) int {
+	var bytes int
+	var waited time.Duration
+	for i := range p.streams {
+		for _, f := range p.streams[i].flights {
+			bytes, waited = bytes+f.size+udpOverhead, waited+now-f.lands
+		}
+	}
+	return int(float64(8*bytes) / max(longestQueue-waited/time.Duration(p.waiting), time.Millisecond).Seconds())
 }
 
 // discard empties a stream. What it held counts as having left, and is lost.
