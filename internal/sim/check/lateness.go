@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -152,7 +153,7 @@ func (s *Summary) countSure(late Lateness, start time.Duration) {
 	}
 }
 
-// stoppedBefore returns the stop of a worker's core that explains a verdict on it, if there is one.
+// stoppedBefore returns the stop of a worker's core that may explain a verdict on it, if there is one.
 func (t *trial) stoppedBefore(worker string, verdict time.Duration) (stop Span, found bool) {
 	late := t.timeline.Late
 	for _, stops := range late.Workers[worker].Cores {
@@ -199,9 +200,32 @@ func (r *Report) weighNoise(timeline Timeline, sure bool) {
 	default:
 		return
 	}
-	if sure {
-		return
+	if !sure {
+		r.leaveUnjudged()
 	}
+}
+
+// failedHealthy has an example for each worker that was declared failed with no fault to justify that.
+func (s *Summary) failedHealthy() map[string]Violation {
+	failed := map[string]Violation{}
+	maps.Copy(failed, s.FailedInAStop)
+	maps.Copy(failed, s.Misjudged)
+	return failed
+}
+
+// weighStops makes a run void if verdicts on workers whose cores had just stood still, and stalls of the generator,
+// may account for every violation. Such a run never passes, since those workers may have been healthy.
+func (r *Report) weighStops(s *Summary, broken int) {
+	workers := len(s.failedHealthy()) - len(s.Misjudged)
+	if doubtful := workers + s.InAStop; doubtful > 0 && broken == doubtful+s.Stalled {
+		r.Noise = cmp.Or(r.Noise, fmt.Sprintf("%d workers were declared failed just as one of their cores stood still", len(s.FailedInAStop)))
+		r.leaveUnjudged()
+	}
+}
+
+// leaveUnjudged gives up all the limits on time that somebody missed.
+func (r *Report) leaveUnjudged() {
+	r.Unjudged = nil
 	for _, kind := range Kinds {
 		if !kind.safety() && r.RawViolations[kind]+r.Violations[kind] > 0 {
 			r.Unjudged = append(r.Unjudged, kind)

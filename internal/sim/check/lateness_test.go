@@ -95,6 +95,14 @@ func TestOnlyHerOwnPathAndCoresAreDiscounted(t *testing.T) {
 			s.firstWorkerLate(check.WorkerLateness{Delays: s.queue(-time.Second, 500*ms, 80*ms)})
 			freeze(s, 400*ms)
 		}},
+		"the gap outlasts that queue by over a second": {gap, 1, 1, 1, func(s *stage) {
+			s.firstWorkerLate(check.WorkerLateness{Delays: s.queue(-time.Second, 300*ms, 80*ms)})
+			freeze(s, 650*ms)
+		}},
+		"the queue comes only as the gap ends": {gap, 1, 1, 1, func(s *stage) {
+			s.firstWorkerLate(check.WorkerLateness{Delays: s.queue(450*ms, 20*ms, 80*ms)})
+			freeze(s, 500*ms)
+		}},
 		"that was over a second ago": {gap, 1, 1, 1, func(s *stage) {
 			s.firstWorkerLate(check.WorkerLateness{Delays: s.queue(-2*time.Second, 500*ms, 80*ms)})
 			freeze(s, 400*ms)
@@ -122,9 +130,15 @@ func TestOnlyHerOwnPathAndCoresAreDiscounted(t *testing.T) {
 			s.firstWorkerLate(check.WorkerLateness{Path: s.ahead(0, 400*ms)})
 			s.crash("w2", 2100*ms)
 		}},
-		"a worker is failed as its core stands still": {needless, 0, 1, 0, func(s *stage) { failedAfterStop(s, 80*ms, time.Second) }},
-		"and its people wait for over 2 s":            {gap, 1, 1, 1, func(s *stage) { failedAfterStop(s, 80*ms, 2100*ms) }},
-		"its core loses too little for that":          {needless, 1, 1, 1, func(s *stage) { failedAfterStop(s, 40*ms, 0) }},
+		"a worker is failed as its core stands still": {needless, 1, 1, 3, func(s *stage) { failedAfterStop(s, 80*ms, time.Second) }},
+		"and its people wait for a second":            {gap, 1, 1, 3, func(s *stage) { failedAfterStop(s, 80*ms, time.Second) }},
+		"and one of them has a shorter gap later": {gap, 1, 1, 1, func(s *stage) {
+			failedAfterStop(s, 80*ms, time.Second)
+			s.play(time.Second)
+			freeze(s, 400*ms)
+		}},
+		"and its people wait for over 2 s":   {gap, 1, 1, 1, func(s *stage) { failedAfterStop(s, 80*ms, 2100*ms) }},
+		"its core loses too little for that": {needless, 1, 1, 1, func(s *stage) { failedAfterStop(s, 40*ms, 0) }},
 		"every other core stands still too": {needless, 1, 1, 1, func(s *stage) {
 			s.timeline.Late.Everywhere = s.ahead(0, 80*ms)
 			failedAfterStop(s, 80*ms, 0)

@@ -68,23 +68,27 @@ func (t *trial) delaysAt(moment time.Duration) Delays {
 
 func (t *trial) delayAt(moment time.Duration) time.Duration { return t.delaysAt(moment).At(moment) }
 
-// congested reports a queue in some span that a worker must take for a full link.
-func (t *trial) congested(s Span) bool {
+// heldBack returns how much of a span lies in or just after a queue that a worker must take for a full link.
+func (t *trial) heldBack(s Span) time.Duration {
 	delays := t.delaysAt(s.To)
-	long := func(d Delay) bool { return d.By >= congestion }
-	return delays.At(s.From) >= congestion || slices.ContainsFunc(delays[delays.after(s.From):delays.after(s.To)], long)
+	near := delays[max(delays.after(s.From-afterStop)-1, 0):delays.after(s.To)]
+	queues := slices.Concat(near, Delays{{At: s.To}}).Over(congestion)
+	for i := range queues {
+		queues[i].To += afterStop
+	}
+	return s.overlap(union(queues)...)
 }
 
 // queued returns how much the network's queues added to a gap. A queue that stands holds every frame up
 // alike, so only its growth counts between two frames. Any other wait is longer by all of it, once.
-// Behind a long queue a worker rightly holds video back, so only sound is judged there.
+// Behind a long queue a worker rightly holds video back, so that time is no part of a tile's gap.
 func (t *trial) queued(g gap) time.Duration {
-	if g.awaitsPicture() && t.congested(Span{g.From - afterStop, g.To}) {
-		return g.length
-	}
 	added := t.delayAt(g.To)
 	if g.betweenFrames() {
 		added -= t.delayAt(g.From) + delayRounding
+	}
+	if g.awaitsPicture() {
+		added = max(added, t.heldBack(g.Span))
 	}
 	return min(max(added, 0), g.length)
 }

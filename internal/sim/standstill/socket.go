@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// socketBuffer holds the probes of some seconds, so that a late read loses none.
+// socketBuffer holds the probes of some seconds, where the kernel allows that much.
 const socketBuffer = 4 << 20
 
 // socket is read only when its owner is awake anyway, and the kernel dates each datagram. Go's own poller
