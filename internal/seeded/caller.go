@@ -13,7 +13,6 @@ import (
 
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/joining"
-	"github.com/lanternwork/lantern/internal/worker/owner"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -42,8 +41,6 @@ type caller struct {
 	// sleeps is until when it has no network, and late how long its next connection holds up what it sends.
 	sleeps, late time.Duration
 	over         bool
-	// fellAsleep is when its last sleep began, and heldUntil when its gateways will have noticed the end of every connection that it gave up.
-	fellAsleep, heldUntil time.Duration
 
 	secret, ticket  []byte
 	join            *askedJoin
@@ -145,13 +142,12 @@ func (c *caller) hello() *signalpb.ClientMessage {
 // holdUp delays what it sends from now on. It soon gives that connection up, and repeats it all on another.
 func (c *caller) holdUp(length time.Duration) {
 	c.v.w.tell("what %s sends is held up for %v", c.name, length)
-	c.heldUntil = max(c.heldUntil, c.v.w.Now+length)
 	c.conn.holdUp(length, 300*ms)
 }
 
 func (c *caller) sleep(length time.Duration) {
 	c.v.w.tell("%s sleeps for %v", c.name, length)
-	c.fellAsleep, c.sleeps = c.v.w.Now, max(c.sleeps, c.v.w.Now+length)
+	c.sleeps = max(c.sleeps, c.v.w.Now+length)
 	c.conn.giveUp()
 }
 
@@ -272,7 +268,7 @@ func (c *caller) closed(why *signalpb.Error) {
 		w.Require(!c.released, "P1", "%s is too old to join again safely, and is told to", c.name)
 		// The client now fetches a fresh token, which would lift a removal.
 		w.Require(s == nil || !c.v.removedBy(s, c.dialled), "P1", "%s was removed, and is invited back", c.name)
-		w.Require(s == nil || s.until != 0 || s.meeting.interrupted || c.outsleptItsPlace(), "P2", "%s is in the room, and must join again: %v", c.name, why)
+		w.Require(s == nil || s.until != 0 || s.meeting.interrupted, "P2", "%s is in the room, and must join again: %v", c.name, why)
 		w.tell("%s joins again: %s", c.name, why.Message)
 		w.Seen["rejoins"]++
 		c.rejoin()
@@ -292,14 +288,6 @@ func (c *caller) closed(why *signalpb.Error) {
 // toldToUpgrade reports the answer that a released client gets where any other would join again.
 func (c *caller) toldToUpgrade(why *signalpb.Error) bool {
 	return c.released && strings.HasSuffix(why.Message, "upgrade it")
-}
-
-// outsleptItsPlace reports that a caller has just woken from a sleep that costs a session. It is still in the room only because a
-// connection that it had given up stayed open for longer than the log allows for. A real gateway closes one that is silent for that long.
-func (c *caller) outsleptItsPlace() bool {
-	justWoke := c.v.w.Now-c.sleeps < time.Second
-	unnoticed := c.heldUntil - c.fellAsleep
-	return justWoke && c.sleeps-c.fellAsleep > owner.ResumeWindow && unnoticed > owner.RetentionWindow-owner.ResumeWindow
 }
 
 // sleptThroughItsLoss reports that a caller is rightly told that its session is lost. The log must lack that session,

@@ -40,7 +40,7 @@ func (v *venue) checkDoor(m *venueMeeting, s, last *participation) {
 			present++
 		}
 	}
-	known := m.admitted[s.identity] || last != nil && !last.outsider && v.removed[s.identity].committed < last.entered
+	known := m.admitted[s.identity] || last != nil && !last.outsider && v.removed[s.identity] == last.lastRemoval
 	if s.caller.hidden {
 		s.outsider = !known
 		return

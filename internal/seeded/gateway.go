@@ -19,7 +19,11 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-const entriesSent = "directory entries sent"
+const (
+	entriesSent = "directory entries sent"
+	// clientTimeout is the silence after which a real gateway closes a client's connection.
+	clientTimeout = 15 * time.Second
+)
 
 // Gateway runs the production directory and session machine. Its links, its sockets and
 // its verdict on the store are models.
@@ -211,6 +215,8 @@ func (g *Gateway) accept(c *simConn, name, identity string) {
 			}
 			s = r.Enter(now, client, hello)
 			client.ping()
+			// The first message has no timeout, so that a copy of a join can be as late as a schedule likes.
+			c.idleTimeout, c.timedOut = clientTimeout, c.Close
 		})
 	})
 }

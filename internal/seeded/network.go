@@ -26,6 +26,9 @@ type simConn struct {
 	done      chan struct{}
 	// lingers has a Close lose nothing, as when the network has taken all that was sent.
 	lingers bool
+	// timedOut, if it is set, runs when a hold-up has kept this end from hearing anything for idleTimeout.
+	timedOut           func()
+	idleTimeout, heard time.Duration
 
 	// rate is how many bytes a second the network takes, or 0 for all at once.
 	// The rest waits in the production queue, from which one write at a time is on its way.
@@ -137,6 +140,7 @@ func (c *simConn) carry(data []byte) {
 	c.busy = at
 	w.after(at-w.Now, c.other.in, func() {
 		if at <= c.cut && c.other.open() {
+			c.other.heard = w.Now
 			c.other.receive(data)
 		}
 	})
@@ -161,7 +165,7 @@ func (c *simConn) giveUp() {
 	}
 }
 
-// holdUp stalls a link, and has its sender give it up if that takes longer than its timeout.
+// holdUp stalls a link, and has each end give it up if that takes longer than its timeout.
 func (c *simConn) holdUp(length, timeout time.Duration) {
 	if c.open() {
 		c.stall(length)
@@ -169,6 +173,20 @@ func (c *simConn) holdUp(length, timeout time.Duration) {
 			c.w.Seen["links that delivered after they were given up"]++
 			c.w.after(timeout, nil, c.giveUp)
 		}
+		c.other.heard = c.w.Now // Pings are not modelled.
+		c.other.watchSilence()
+	}
+}
+
+// watchSilence looks at this end once a second, for as long as the other is held up.
+func (c *simConn) watchSilence() {
+	switch w := c.w; {
+	case w.Now >= c.other.busy:
+	case c.timedOut != nil && w.Now-c.heard >= c.idleTimeout:
+		w.Seen["links that their receivers timed out"]++
+		c.timedOut()
+	default:
+		w.after(time.Second, c.in, c.watchSilence)
 	}
 }
 

@@ -52,7 +52,10 @@ type chronicle struct {
 	outcomes map[uint64]uint64
 }
 
-type removal struct{ decided, committed time.Duration }
+type removal struct {
+	decided, committed time.Duration
+	position           int
+}
 
 type venueLog struct {
 	// events is by position.
@@ -106,6 +109,8 @@ type participation struct {
 	meeting *venueMeeting
 	id      uint32
 	entered time.Duration
+	// lastRemoval is its identity's last before it. Times cannot order the two, since one commit may hold both.
+	lastRemoval removal
 	// ghost says that its client had gone on to another join, or was in by an earlier copy.
 	ghost bool
 	// outsider says that it is hidden, and that its identity had not passed the door.
@@ -315,7 +320,7 @@ func (v *venue) apply(m *venueMeeting, e *signalpb.Event, entry *logpb.Entry) {
 }
 
 func (v *venue) noteRemoval(identity string, decided time.Duration) {
-	v.removed[identity], v.lastRemoval[identity] = removal{decided, v.w.Now}, v.w.Now
+	v.removed[identity], v.lastRemoval[identity] = removal{decided, v.w.Now, len(v.log.events) - 1}, v.w.Now
 }
 
 // noteAbsentRemoval takes that of somebody who is not in the meeting. A denial is one too.
@@ -351,7 +356,7 @@ func (v *venue) enter(m *venueMeeting, e *signalpb.Event, credentials *logpb.Cre
 	last := v.lastParticipation(join.identity)
 	s := &participation{
 		askedJoin: join, meeting: m, id: e.GetJoined().Id, entered: w.Now, ghost: join != join.caller.join || join.caller.participation != nil,
-		from: e.Position, grants: credentials.Grants,
+		from: e.Position, grants: credentials.Grants, lastRemoval: v.removed[join.identity],
 		feed: map[uint64]bool{}, decided: map[uint64]bool{}, refusals: map[uint64]bool{},
 	}
 	// A new log can tell an old join only by its age.

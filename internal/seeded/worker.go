@@ -280,10 +280,15 @@ func (c *handoffTap) Send(m proto.Message) {
 	c.w.after(0, nil, func() { c.w.reach(handoffStateAsked, request.Room) })
 }
 
-// serve is serveGateway over a simulated link.
+// serve is serveGateway over a simulated link. One that times out loses its sessions, as a real one does.
+// What it has held up still arrives, as if on a new link, so that copies of joins and commands can be later than that.
 func (sw *Worker) serve(c *simConn) {
 	g := owner.NewGateway(c)
-	c.closed = g.Drop
+	c.closed = func() { g.Drop() }
+	c.idleTimeout, c.timedOut = worker.GatewayTimeout, func() {
+		g.Drop()
+		g = owner.NewGateway(c)
+	}
 	listen(c, func(m *clusterpb.ToWorker) { sw.FromGateway(g, m) })
 }
 

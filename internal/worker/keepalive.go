@@ -16,7 +16,8 @@ import (
 
 const (
 	keepaliveInterval = 100 * time.Millisecond
-	gatewayTimeout    = 10 * time.Second
+	// GatewayTimeout is the silence after which a worker closes a gateway's link.
+	GatewayTimeout = 10 * time.Second
 )
 
 // keepalives shows gateways that the worker is alive and which shards it has. One goroutine
