@@ -309,6 +309,19 @@ func TestASessionIsRecoveredThoughTheLogHasAnEarlierOneWithItsSecret(t *testing.
 	})
 }
 
+// Her gateway had the answer to her join, and she had not. So the gateway resumes, and she repeats the join.
+func TestARepeatOfARecoveredSessionsJoinIsNotToldThatTheMeetingHasEnded(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		join := d.asking("ada")
+		ada := d.arrive(join)
+		d.newEra(true)
+		expect(t, "her gateway's resume", ada.stayAwake().closed.GetCode(), codeRejoin)
+		expect(t, "her repeat", d.arrive(join).closed.GetCode(), codeRejoin)
+		d.admin(`end {}`)
+		expect(t, "her repeat after the end", d.arrive(join).closed.GetEnded(), true)
+	})
+}
+
 func TestALateCopyOfARecoveredSessionsJoinKeepsNobodyOut(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		join := d.asking("ada")

@@ -56,6 +56,13 @@ func (m *Meetings) Recovered(meeting uint64, id uint32) bool {
 	})
 }
 
+// RecoveredSecret is Recovered for the start of the hash of a session's secret, while its meeting goes on.
+func (m *Meetings) RecoveredSecret(hash uint64) bool {
+	return slices.ContainsFunc(m.continued, func(session *logpb.DepartedParticipant) bool {
+		return session.Interrupted == hash && m.GoesOn(Epoch(session.MeetingId))
+	})
+}
+
 // MayHaveLost reports that a meeting is from an earlier generation, and that the log shows no end of it.
 func (m *Meetings) MayHaveLost(meeting Epoch) bool {
 	showsNoEnd := meeting > m.endedIn || m.Continues()

@@ -90,7 +90,7 @@ func (e *Entrance) Late(secret []byte, meeting epochs.Epoch, admission *clusterp
 	switch {
 	case superseded && (meeting == 0 || e.meetings.GoesOn(meeting)):
 		return JoinedElsewhere()
-	case e.meetings.Over(meeting) && e.meetings.GoesOn(meeting):
+	case e.meetings.Over(meeting) && e.meetings.GoesOn(meeting), e.meetings.RecoveredSecret(HashStart(HashSecret(secret))):
 		return refuse(signalpb.Error_CODE_REJOIN, "the store began a new era")
 	case e.meetings.Over(meeting):
 		return e.whyOver(meeting)
