@@ -25,5 +25,25 @@ func (p *Placer) CreateIdle(name string) *logpb.Worker {
 	}
 	p.rooms[name] = r
 	p.assign(r, owner)
+	p.standByLog(r)
 	return owner.Identity
+}
+
+// standByLog gives a standby to a log with no meeting. Its copy brings back the end, the removals
+// and the saved settings if the owner is lost with the store's disks. It takes no share of the worker.
+func (p *Placer) standByLog(r *room) {
+	r.standbyOfLog = true
+	if r.standby == nil {
+		to, _ := p.bestStandby(r, nil)
+		p.setStandby(r, to)
+	}
+}
+
+// standByMeeting is firstStandby for a room that may have had a standby for its log alone.
+func (p *Placer) standByMeeting(r *room) {
+	if r.standbyOfLog {
+		r.standbyOfLog = false
+		p.setStandby(r, nil)
+	}
+	p.firstStandby(r)
 }

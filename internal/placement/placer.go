@@ -146,7 +146,7 @@ func New(now time.Time, table *roomlog.Table, outage time.Duration) *Placer {
 	p.reserve = recallReserve(now, header)
 	onOwnClock := func(us int64) time.Time { return now.Add(time.Duration(us-header.Time) * time.Microsecond) }
 	for stored := range table.Rooms() {
-		r := &room{name: stored.Name, Traits: stored.Traits, claimed: onOwnClock(stored.Claim.GetTimeUs())}
+		r := &room{name: stored.Name, Traits: stored.Traits, standbyOfLog: stored.Ended, claimed: onOwnClock(stored.Claim.GetTimeUs())}
 		p.rooms[r.name] = r
 		p.recall(r, stored.Claim)
 		owner := p.worker(stored.Claim.GetOwner().GetId())
@@ -229,9 +229,9 @@ func (p *Placer) Update(name string, traits roomlog.Traits) {
 		}
 	})
 	if r.Ended && !wasEnded {
-		p.setStandby(r, nil)
+		r.standbyOfLog = true
 	} else if wasEnded && !r.Ended {
-		p.firstStandby(r)
+		p.standByMeeting(r)
 	}
 }
 
@@ -366,7 +366,9 @@ func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) 
 	}
 	p.assign(r, to)
 	if beginsAnew, handedOver := r.Ended && r.released, !r.Ended && cause == logpb.Claim_CAUSE_DRAINED; beginsAnew || handedOver {
-		p.firstStandby(r) //mutant:standby-with-claim
+		p.standByMeeting(r) //mutant:standby-with-claim
+	} else if r.Ended {
+		p.standByLog(r)
 	}
 	to.reviewBy(p.now.Add(settleTime))
 	to.arriving = to.arriving.plus(r.soon)

@@ -59,6 +59,8 @@ type room struct {
 	// standby was chosen at standbySince.
 	standby      *worker
 	standbySince time.Time
+	// standbyOfLog says that the standby was not chosen for a meeting that runs, or is about to.
+	standbyOfLog bool
 	// former is the last standby that another replaced, at formerSince.
 	former      *worker
 	formerSince time.Time

@@ -116,7 +116,7 @@ func (w *worker) reviewBy(at time.Time) {
 func (p *Placer) reviewStandbys(owner *worker, unavoidable int) bool {
 	present := func(r *room) int { return p.flaws(r.standby, r, owner.shares[r.standby], maxLoad) }
 	flawed := func(r *room) bool {
-		return owner.rooms[r.name] == r && !r.Ended && r.next == nil && present(r) > unavoidable
+		return owner.rooms[r.name] == r && r.next == nil && present(r) > unavoidable
 	}
 	if len(owner.flawed) == 0 && !p.now.Before(owner.nextReview) {
 		if !p.maySearch() {

@@ -245,16 +245,14 @@ func TestAStandbyThatHasFilledUpIsPassedOverAndReplaced(t *testing.T) {
 	}
 }
 
-func TestOnlyAMeetingHasAStandby(t *testing.T) {
+func TestTheLogOfAnEndedMeetingKeepsAStandby(t *testing.T) {
 	f := newFleet(t, 3)
 	f.populate(1, 5)
 	traits := f.rooms["room-0"].Traits
 	traits.Participants, traits.Ended = 0, true
 	f.Update("room-0", traits)
 	f.run(3 * time.Second)
-	if len(f.standbys) > 0 {
-		t.Fatal("the log of an ended meeting has one")
-	}
+	f.expectStandbys(1)
 	f.Release(f.time, "room-0", false)
 	f.tick()
 	f.expectStandbys(1)

@@ -88,12 +88,12 @@ func TestAStandbyKeepsTheCopyOfARoomInWhichNothingHappens(t *testing.T) {
 	})
 }
 
-func TestAStandbyDropsTheCopyOfAMeetingThatHasEnded(t *testing.T) {
+func TestAStandbyDropsTheCopyOfALogThatHasGone(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		d.w.Store.trusting = true
 		d.join(d.admission("ada"))
 		d.w.Run(2 * second)
-		d.admin(`end {}`)
+		d.endAndForget()
 		d.w.Run(2 * worker.PreparationTimeout)
 		for _, sw := range d.w.Workers {
 			expect(t, "copies", sw.DropPreparations(), 0)

@@ -1,12 +1,20 @@
-# 4562: a meeting's end drops its standby's copy. Open
+# 4562. A meeting's end dropped its standby's copy
 
 **Found by** a model that tried to break the fix of [bug 2230](2230-lost-disks-opened-meetings.md), on real processes.
 
-**How it shows.** Somebody is removed, or a lock is saved, and the meeting is ended. The owner is then lost together with the disks. The removal and the lock are gone, and old disks bring the meeting back, as they did before that fix.
+**How it showed.** Somebody was removed, or a lock was saved, and the meeting was ended. The owner was then lost together with the disks. The removal and the lock were gone, and old disks brought the meeting back.
 
-**Cause.** A room has no standby once its meeting has ended. We had flagged an end to be sent to the standby at once, but the same commit takes that standby away. The flag did nothing, and has gone.
+**Cause.** A room had no standby once its meeting had ended.
 
-**Neither fix has been tried.** A former standby could keep its copy for a while. But it would hear of no later change, and could put old settings over newer ones once the log has lapsed.
-The placer could keep the standby for as long as the log has removals or saved settings. That looks right, and changes how standbys are counted, replaced and released for logs that last a day.
+**Fix.** Every log has one, with a meeting or without. An end is sent to it at once, and so is each trim of an ended log, since no later record would tell of that. The next meeting chooses its standby afresh, because a log weighs nothing and many may share one.
 
-**Test.** `seeded.TestAMeetingsEndOutlastsAnOwnerThatIsLostWithTheDisks` is expected to fail.
+| Option | Why not |
+| --- | --- |
+| A former standby keeps its copy for a while | It would hear of no later change, and could put old settings over newer ones |
+| Only logs with removals or saved settings keep one | The store would have to keep that fact, and a plain end would still be undone |
+
+**Tests.** `TestAMeetingsEndOutlastsAnOwnerThatIsLostWithTheDisks` has lost its mark. `TestARemovalOutlastsItsMeetingAndAnOwnerThatIsLostWithTheDisks` adds drains, crashes and a new leader, and `TestALockThatIsSavedBetweenMeetingsOutlastsAnOwnerThatIsLostWithTheDisks` a log that has had no meeting.
+
+**Cost.** An ended log takes a second worker's memory too, and the leader looks at it twice a second.
+
+**Left.** A log goes once nothing depends on it, 30 s after a plain end. Disks from before that end then bring back a meeting that nobody is in, as they bring back any room that was deleted.

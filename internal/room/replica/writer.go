@@ -106,7 +106,7 @@ func guardsDoor(entry *logpb.Entry) bool {
 	event := entry.Event
 	removes := event.GetBarred() != nil || event.GetLeft().GetReason() == signalpb.Leave_REASON_REMOVED || entry.GetRestored() != nil
 	denies := event.GetGuest().GetState() == signalpb.Guest_STATE_DENIED
-	return removes || denies || event.GetReadmitted() != nil || event.GetPolicy() != nil || entry.Saving != nil
+	return removes || denies || event.GetReadmitted() != nil || event.GetPolicy() != nil || event.GetEnded() != nil || entry.Saving != nil
 }
 
 // Rewind has every uncommitted entry sent again.

@@ -50,8 +50,8 @@ type preloads struct {
 // preload is what a worker has been sent of a room.
 type preload struct {
 	to *subscriber
-	// The log was under an epoch, and ended at a position.
-	epoch, position uint64
+	// The log was under an epoch, began at first, and ended at a position.
+	epoch, first, position uint64
 	// at is when the last Prepare was sent, and suspected when the last one for a suspicion was.
 	at, suspected time.Time
 }
@@ -93,7 +93,7 @@ func (t *Term) sendLog(to *subscriber, room *roomlog.Room, m *clusterpb.Prepare)
 	} else {
 		m.Log, m.HistoryFrom = logToLoad(room)
 	}
-	p.to, p.epoch, p.position, p.at = to, room.Claim.GetEpoch(), room.End, t.now
+	p.to, p.epoch, p.first, p.position, p.at = to, room.Claim.GetEpoch(), room.First(), room.End, t.now
 	if m.Standby {
 		p.suspected = t.now
 	}
@@ -159,7 +159,9 @@ func (t *Term) refreshAtOnce(names []string) {
 func (t *Term) refresh(room *roomlog.Room, enough uint64) {
 	to := t.workers[room.Standby.GetId()]
 	p := t.loaded(to, room)
-	if to == nil || to.backedUp() || p.position == room.End || room.End-p.position < enough && t.now.Sub(p.at) < refreshLatest {
+	// An ended meeting's log may get no further record with which to tell of its trims.
+	current := p.position == room.End && (!room.Ended || p.first == room.First())
+	if to == nil || to.backedUp() || current || room.End-p.position < enough && t.now.Sub(p.at) < refreshLatest {
 		return
 	}
 	t.preloads.refreshBudget.ReserveN(t.now, min(unloadedSize(room, p), refreshBurst))
@@ -171,7 +173,7 @@ func (t *Term) refresh(room *roomlog.Room, enough uint64) {
 func (t *Term) adoptPreloads(worker uint64, copies []*clusterpb.Prepared) {
 	for _, c := range copies {
 		if room := t.table.Room(c.GetRoom()); room != nil && room.Standby.GetId() == worker && c.GetPosition() <= room.End {
-			t.preloads.sent[room.Name] = preload{to: t.workers[worker], epoch: c.GetEpoch(), position: c.GetPosition()}
+			t.preloads.sent[room.Name] = preload{to: t.workers[worker], epoch: c.GetEpoch(), first: room.First(), position: c.GetPosition()}
 		}
 	}
 }

@@ -120,6 +120,20 @@ func TestAStandbyIsSentManyRecordsSoonAndAFewLater(t *testing.T) {
 	s.commit("w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 1 records after 18", "w2: standbys r w2/2>")
 }
 
+// It would otherwise keep the meeting's last messages for as long as the log lasts.
+func TestTheStandbyOfAnEndedMeetingIsToldOfATrim(t *testing.T) {
+	s, workers := withStandby(t)
+	end := &clusterpb.Append{Room: "r", Epoch: 1, Position: 2, Entries: [][]byte{nil}, Ended: true, GuardsDoor: true}
+	s.term.Handle(workers[0], &clusterpb.ToStore{Kind: &clusterpb.ToStore_Append{Append: end}})
+	s.commit("w1: ack r@2")
+	s.wait(refreshLatest)
+	s.refreshes = nil
+	snapshot := &clusterpb.Snapshot{Room: "r", Epoch: 1, Position: 2, State: []byte("state"), KeepFrom: 3}
+	s.term.Handle(workers[0], &clusterpb.ToStore{Kind: &clusterpb.ToStore_Snapshot{Snapshot: snapshot}})
+	s.wait(3 * refreshLatest)
+	s.refreshed("w2: prepare r w1/1, 0 records")
+}
+
 func TestAStandbyIsSentNothingWhileItsClaimCommits(t *testing.T) {
 	s, _ := withStandby(t)
 	s.view[0].Silence = time.Second

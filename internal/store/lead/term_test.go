@@ -323,7 +323,7 @@ func TestIdleRoomDoesNotHoldTheHorizon(t *testing.T) {
 		s.beginNext()
 	}
 	s.transcript = sent
-	s.sent("w1: standbys r w1/1>", "w2: standbys r w1/1>") // An empty room needs none.
+	s.sent()
 	if behind := s.now.Sub(time.UnixMicro(s.term.Horizon())); behind > 65*time.Second {
 		t.Errorf("the horizon is %v behind", behind)
 	}
