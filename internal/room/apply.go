@@ -105,6 +105,8 @@ func (s *State) applyDetail(entry *logpb.Entry) {
 		s.webhooksLost = detail.WebhooksLost
 	case *logpb.Entry_KeepsLosses:
 		s.keepsLosses = detail.KeepsLosses
+	case *logpb.Entry_IdFloor:
+		s.idFloors = s.idFloors.With(detail.IdFloor, s.notified)
 	case *logpb.Entry_Recovered:
 		s.ApplyRecovery(detail.Recovered, entry.TimeUs)
 	case *logpb.Entry_Recording:

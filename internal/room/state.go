@@ -43,6 +43,7 @@ type State struct {
 	notified     uint64
 	webhooksLost uint64
 	keepsLosses  bool
+	idFloors     epochs.IDFloors
 	// budgetUntilUs is when the room's budget for messages, attributes and metadata is whole again.
 	budgetUntilUs int64
 	commands      commandMemory
@@ -87,7 +88,7 @@ func Restore(from *logpb.State) *State {
 		Meetings: epochs.Restore(from),
 		position: from.Position, settings: from.Settings, lastID: from.LastId,
 		metadata: from.Metadata, notified: from.Notified, webhooksLost: from.WebhooksLost, keepsLosses: from.KeepsLosses,
-		budgetUntilUs: from.BudgetUntilUs, lastSummaries: from.LastSummaries,
+		budgetUntilUs: from.BudgetUntilUs, lastSummaries: from.LastSummaries, idFloors: from.IdFloors,
 		tenures: from.Tenures, recordings: slices.Clone(from.Recordings),
 		saved: from.Saved, visitedUs: from.VisitedUs, emptyS: from.EmptyS, temporary: from.Temporary, expectedSize: from.ExpectedSize, timeline: proto.CloneOf(from.Timeline),
 		boundary: boundary{from.BoundaryAt, from.BoundaryUs},
@@ -126,7 +127,7 @@ func forgetPauses(m *logpb.Member) {
 func (s *State) Snapshot() *logpb.State {
 	snapshot := &logpb.State{
 		Position: s.position, Settings: s.settings, LastId: s.lastID,
-		Metadata: s.metadata, Notified: s.notified, WebhooksLost: s.webhooksLost, KeepsLosses: s.keepsLosses,
+		Metadata: s.metadata, Notified: s.notified, WebhooksLost: s.webhooksLost, KeepsLosses: s.keepsLosses, IdFloors: s.idFloors,
 		Commands: slices.Concat(s.commands.plain, s.commands.keyed), RepeatableUntilUs: s.commands.repeatableUntilUs,
 		BoundaryAt: s.boundary.position, BoundaryUs: s.boundary.timeUs,
 		Saved: s.saved, VisitedUs: s.visitedUs, EmptyS: s.emptyS, Temporary: s.temporary, ExpectedSize: s.expectedSize, Timeline: s.timeline,
@@ -170,6 +171,9 @@ func (s *State) WebhooksLost() uint64 { return s.webhooksLost }
 
 // KeepsLosses reports that the log stands for others, now deleted, whose loss of webhooks the app is yet to be told of.
 func (s *State) KeepsLosses() bool { return s.keepsLosses }
+
+// IDFloors returns those of the room's webhooks.
+func (s *State) IDFloors() epochs.IDFloors { return s.idFloors }
 
 // BudgetUntil is when the room's budget is whole again, by what its owners have logged.
 func (s *State) BudgetUntil() time.Duration { return time.Duration(s.budgetUntilUs) * time.Microsecond }

@@ -278,7 +278,7 @@ type simHost struct{ r *simLocalRoom }
 func (h simHost) Store() gatewaysession.Store {
 	g := h.r.g
 	store := gatewaysession.Store{Expected: g.shards.Available(0), Clock: g.shards.Time(0), EraStart: uint64(epochs.FirstEpoch(g.era))}
-	store.Lineage = g.shards.lineage
+	store.Lineage = g.shards.Lineage(0)
 	if g.w.Store.term == nil && !store.Expected && g.w.Now-g.shards.heardLeader >= 750*ms+g.timeout {
 		store.Outage = gatewaysession.Failure(signalpb.Error_CODE_UNAVAILABLE, "the store has no quorum")
 	}

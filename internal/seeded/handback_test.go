@@ -3,10 +3,12 @@
 package seeded
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/knownbug"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
 // standbyLag is the most by which a standby's copy is behind its log.
@@ -14,6 +16,8 @@ const standbyLag = 6 * time.Second
 
 // inTheOutage has something happen while the store has no leader, in the disaster that is about to strike.
 func (d *desk) inTheOutage(event func()) { d.w.after(500*ms, nil, event) }
+
+func (d *desk) standby() *Worker { return d.w.workerOf(d.w.Store.table.Room(d.room).Standby) }
 
 func TestAMeetingKeepsItsLockIfItsOwnerIsLostWithTheDisks(t *testing.T) {
 	inEachDisaster(t, func(t *testing.T, d *desk, prepare func(*desk) func()) {
@@ -83,7 +87,6 @@ func TestAStandbyHasAGuestsRemovalAsSoonAsItIsAcknowledged(t *testing.T) {
 }
 
 func TestAMeetingsEndOutlastsAnOwnerThatIsLostWithTheDisks(t *testing.T) {
-	knownbug.Expect(t, "the meeting is over")
 	atDesk(t, func(d *desk) {
 		d.w.Store.callsRoll = true
 		d.arrive(d.asking("host"))
@@ -97,6 +100,46 @@ func TestAMeetingsEndOutlastsAnOwnerThatIsLostWithTheDisks(t *testing.T) {
 	})
 }
 
+func TestARemovalOutlastsItsMeetingAndAnOwnerThatIsLostWithTheDisks(t *testing.T) {
+	for name, meanwhile := range map[string]func(*desk){
+		"nothing else happens": func(*desk) {},
+		"the owner is drained": func(d *desk) { d.move((*Worker).Drain) },
+		"the owner crashes":    func(d *desk) { d.move((*Worker).Kill) },
+		"the standby crashes":  func(d *desk) { d.standby().Kill() },
+		"the leader changes":   func(d *desk) { d.w.Store.Depose(time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inEachDisaster(t, func(t *testing.T, d *desk, prepare func(*desk) func()) {
+				d.arrive(d.asking("host"))
+				strike := prepare(d)
+				d.lockOut()
+				d.admin(`end {}`)
+				meanwhile(d)
+				d.w.Run(2 * time.Minute)
+				d.inTheOutage(d.owner().Kill)
+				strike()
+				d.w.Require(d.claim() != nil, "expectation", "the room is gone")
+				expect(t, "the heckler is removed", d.state().HasRemovals(), true)
+				expect(t, "the meeting is over", d.state().Ended(), true)
+			})
+		})
+	}
+}
+
+func TestALockThatIsSavedBetweenMeetingsOutlastsAnOwnerThatIsLostWithTheDisks(t *testing.T) {
+	inEachDisaster(t, func(t *testing.T, d *desk, prepare func(*desk) func()) {
+		d.command(&clusterpb.Command{Create: true, Metadata: new("agenda")})
+		d.awaitNoLog()
+		strike := prepare(d)
+		d.wake()
+		d.admin(`policy {locked: true}`)
+		d.w.Run(time.Second)
+		d.inTheOutage(d.owner().Kill)
+		strike()
+		expect(t, "the lock holds", d.locksOut(), true)
+	})
+}
+
 func TestALockOutlastsAnOwnerThatHasNoStandbyAndMissesTheRollCall(t *testing.T) {
 	knownbug.Expect(t, "a stranger gets in")
 	atDesk(t, func(d *desk) {
@@ -104,7 +147,7 @@ func TestALockOutlastsAnOwnerThatHasNoStandbyAndMissesTheRollCall(t *testing.T) 
 		d.arrive(d.asking("host"))
 		d.w.Run(standbyLag)
 		restore, late := d.backUpDisks(), d.owner()
-		standby := d.w.workerOf(d.w.Store.table.Room(d.room).Standby)
+		standby := d.standby()
 		d.admin(`policy {locked: true}`)
 		d.inTheOutage(func() { late.Isolate(4 * time.Second); standby.Kill() })
 		restore()
@@ -115,12 +158,14 @@ func TestALockOutlastsAnOwnerThatHasNoStandbyAndMissesTheRollCall(t *testing.T) 
 
 // The owner was replaced in the history that is lost, and no worker that knows of that is left.
 func TestWebhookIDsRiseUnderAnOwnerWhoseSuccessorWasLostWithTheLog(t *testing.T) {
-	knownbug.Expect(t, "later ids are higher")
 	atDesk(t, func(d *desk) {
 		d.w.Store.callsRoll = true
+		app := d.listen(t)
 		d.arrive(d.asking("host"))
+		kept := d.claim().GetEpoch()
 		restore, zombie := d.backUpDisks(), d.makeZombie()
-		lost := d.claim().GetEpoch()
+		d.arrive(d.asking("ada"))
+		lost := app.idOfJoin("ada", 1)
 		d.inTheOutage(func() {
 			for _, w := range d.w.Workers {
 				if w != zombie {
@@ -130,7 +175,28 @@ func TestWebhookIDsRiseUnderAnOwnerWhoseSuccessorWasLostWithTheLog(t *testing.T)
 			zombie.shards.isolated = false
 		})
 		restore()
-		// An id begins with its epoch.
-		expect(t, "later ids are higher", d.claim().GetEpoch() > lost, true)
+		d.arrive(d.asking("bo"))
+		d.w.Require(d.claim().GetEpoch() == kept, "schedule", "the room has been claimed again")
+		expect(t, "later ids are higher", app.idOfJoin("bo", 1) > lost, true)
+	})
+}
+
+// A drain keeps the room's generation, and a crash does not.
+func TestLiftedWebhookIDsAreTheSameFromEveryOwnerAndGoOnRising(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		app := d.listen(t)
+		d.arrive(d.asking("host"))
+		d.backUpDisks()()
+		d.arrive(d.asking("ada"))
+		d.move((*Worker).Drain)
+		app.mu.Lock() // So the owner has no time to log that the app has had this join.
+		d.arrive(d.asking("bo"))
+		app.mu.Unlock()
+		first := app.idOfJoin("bo", 1)
+		d.move((*Worker).Kill)
+		d.arrive(d.asking("cy"))
+		expect(t, "the id of the repeat", app.idOfJoin("bo", 2), first)
+		ids := []string{app.idOfJoin("host", 1), app.idOfJoin("ada", 1), first, app.idOfJoin("cy", 1)}
+		expect(t, "the ids rise", slices.IsSorted(ids), true)
 	})
 }

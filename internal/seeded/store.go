@@ -85,6 +85,9 @@ func (s *Store) micros() int64 { return s.w.clock().UnixMicro() }
 // progress stands for a revision, which also goes back with the disks.
 func (s *Store) progress() uint64 { return uint64(s.table.Header().Time) }
 
+// progressInEra is what a leader tells others.
+func (s *Store) progressInEra() uint64 { return uint64(s.table.Header().Era)<<32 + s.progress() }
+
 func (s *Store) view() []health.Observation {
 	s.observer.Expect(s.w.clock(), s.table.Owners())
 	view := s.observer.Tick(s.w.clock())
@@ -136,7 +139,7 @@ func (s *Store) elect() {
 	}
 	s.fenced = s.lineage
 	s.number++
-	cfg := lead.Config{Outage: s.w.Now - s.fell, Retention: 5 * time.Second, Lineage: s.lineage, KeptOf: func(uint64) uint64 { return s.kept }, Progress: s.progress}
+	cfg := lead.Config{Outage: s.w.Now - s.fell, Retention: 5 * time.Second, Lineage: s.lineage, KeptOf: func(uint64) uint64 { return s.kept }, Progress: s.progressInEra}
 	cfg.RollCall = s.callsRoll && s.table.Header().RollCallOwed
 	s.term = lead.New(s.w.clock(), s.table, cfg)
 	s.w.tell("the store has a leader")
@@ -230,7 +233,11 @@ func (s *Store) finish(leaderHeartbeat bool) {
 		return
 	}
 	for _, c := range s.clients {
-		beat := &clusterpb.LeaderHeartbeat{Term: s.number, Progress: s.progress(), Generation: s.table.Header().Generation(), Lineage: s.lineage, TimeUs: s.micros(), ClusterVersion: s.table.Header().Version()}
+		header := s.table.Header()
+		beat := &clusterpb.LeaderHeartbeat{
+			Term: s.number, Progress: s.progressInEra(), Era: header.Era, Generation: header.Generation(),
+			Lineage: s.lineage, TimeUs: s.micros(), ClusterVersion: header.Version(),
+		}
 		c.served.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: beat}})
 	}
 }
@@ -258,8 +265,7 @@ type simShards struct {
 	served, leader *simConn
 	heardLeader    time.Duration
 	clock          shards.Clock
-	clusterVersion uint32
-	lineage        uint64
+	lastBeat       *clusterpb.LeaderHeartbeat
 	testimony      shards.Testimony
 }
 
@@ -291,9 +297,7 @@ func (c *simShards) dial() {
 		switch {
 		case m.GetLeaderHeartbeat() != nil:
 			c.clock.Observe(m.GetLeaderHeartbeat().TimeUs, s.w.Now)
-			c.clusterVersion = m.GetLeaderHeartbeat().ClusterVersion
-			c.lineage = m.GetLeaderHeartbeat().GetLineage()
-			c.heardLeader = s.w.Now
+			c.lastBeat, c.heardLeader = m.GetLeaderHeartbeat(), s.w.Now
 			if c.leader != near {
 				c.leader = near
 				c.testimony.Follow(m.GetLeaderHeartbeat())
@@ -308,10 +312,12 @@ func (c *simShards) dial() {
 	})
 }
 
-func (c *simShards) Lineage(int) uint64               { return c.lineage }
+func (c *simShards) LastHeartbeat(int) *clusterpb.LeaderHeartbeat { return c.lastBeat }
+
+func (c *simShards) Lineage(int) uint64               { return c.lastBeat.GetLineage() }
 func (c *simShards) Time(int) time.Duration           { return c.clock.At(c.store.w.Now) }
 func (*simShards) Count() int                         { return 1 }
-func (c *simShards) Version(int) uint32               { return max(c.clusterVersion, version.Previous) }
+func (c *simShards) Version(int) uint32               { return max(c.lastBeat.GetClusterVersion(), version.Previous) }
 func (c *simShards) Home() int                        { return 0 }
 func (c *simShards) Linked(int) bool                  { return true }
 func (c *simShards) Chain(string) []int               { return []int{0} }

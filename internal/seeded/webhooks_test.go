@@ -38,11 +38,13 @@ type app struct {
 	era uint32
 	// billed has the identities in the summaries of ends.
 	billed []string
+	// joinIDs has the ids under which it was told of each identity's join.
+	joinIDs map[string][]string
 }
 
 // listen has the workers post to a new app, from their next rooms on.
 func (d *desk) listen(t *testing.T) *app {
-	a, secret := &app{t: t}, filepath.Join(t.TempDir(), "secret")
+	a, secret := &app{t: t, joinIDs: map[string][]string{}}, filepath.Join(t.TempDir(), "secret")
 	server := httptest.NewServer(a)
 	t.Cleanup(server.Close)
 	orPanic(0, os.WriteFile(secret, []byte("a secret that the app has too"), 0o600))
@@ -69,6 +71,9 @@ func (a *app) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
 		for _, summary := range notice.GetStays().GetSummaries() {
 			a.billed = append(a.billed, summary.Identity)
 		}
+		if joined := notice.GetEvent().GetJoined(); joined != nil {
+			a.joinIDs[joined.Identity] = append(a.joinIDs[joined.Identity], notice.Id)
+		}
 		if m.Room != "" {
 			a.era = notice.Era
 		}
@@ -79,6 +84,20 @@ func (a *app) has(notice string) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return slices.Contains(a.got, notice)
+}
+
+// idOfJoin waits for the nth notice of an identity's join, counted from 1.
+func (a *app) idOfJoin(identity string, nth int) (id string) {
+	a.t.Helper()
+	a.waitUntil("the join of "+identity, func() bool {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if ids := a.joinIDs[identity]; len(ids) >= nth {
+			id = ids[nth-1]
+		}
+		return id != ""
+	})
+	return id
 }
 
 func (a *app) waitUntil(what string, done func() bool) {

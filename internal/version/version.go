@@ -74,4 +74,6 @@ const (
 	ReservedBytes = 7
 	// Avatars has a room know programs that have no job.
 	Avatars = 7
+	// IDFloors lifts the webhook ids of a room that keeps its epoch into a new generation.
+	IDFloors = 7
 )

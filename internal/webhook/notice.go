@@ -58,7 +58,8 @@ func typeOf(entry *logpb.Entry) string {
 
 func (q *Queue) newNotice(kind string, epoch uint64, era uint32, entry *logpb.Entry) Event {
 	event, timeUs := entry.GetEvent(), entry.GetTimeUs()
-	notice := &adminpb.Notice{Id: fmt.Sprintf("%016x-%016x", epoch, event.GetPosition()), Type: kind, Era: era, Event: event, Sender: entry.GetSender()}
+	id := fmt.Sprintf("%016x-%016x", q.idFloors.Lift(epoch, event.GetPosition()), event.GetPosition())
+	notice := &adminpb.Notice{Id: id, Type: kind, Era: era, Event: event, Sender: entry.GetSender()}
 	notice.Recording = recording.In(entry).GetShown()
 	if all := entry.GetSummaries(); len(all) > 0 && kind == typeEnded {
 		notice.Stays = &adminpb.Stays{Summaries: all, Omitted: uint32(max(len(entry.GetEndedSessions())-len(all), 0))}

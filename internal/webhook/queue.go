@@ -51,7 +51,8 @@ type Queue struct {
 	epoch uint64
 	ended bool
 	// era is that of the owner's claim.
-	era uint32
+	era      uint32
+	idFloors epochs.IDFloors
 	// release ends the hold of StoreReset, and is nil without one.
 	release func()
 }
@@ -65,6 +66,7 @@ type From struct {
 	GapIsLoss bool
 	// Ended says that the log's last meeting is over, and KeepsLosses that the log stands for those of others.
 	Ended, KeepsLosses bool
+	IDFloors           epochs.IDFloors
 }
 
 func (s *Sender) newQueue(ctx context.Context, room string, shard int) *Queue {
@@ -84,6 +86,7 @@ func (s *Sender) Resume(ctx context.Context, log *logpb.Log, from From) (*Queue,
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.backlog.done, q.epoch, q.ended = from.Notified, log.GetClaim().GetEpoch(), from.Ended
+	q.idFloors = from.IDFloors
 	// Ids must rise, so a loss takes the epoch of the last event that was lost, or else of the oldest one kept.
 	q.era = epochs.EraOf(log.GetClaim())
 	lossEpoch, lossEra, eras := q.epoch, q.era, epochs.Eras(log)
@@ -126,6 +129,13 @@ func (q *Queue) add(epoch uint64, era uint32, entry *logpb.Entry) {
 	}
 }
 
+// SetIDFloors replaces the floors. They must give every event that has been added the id that it has.
+func (q *Queue) SetIDFloors(floors epochs.IDFloors) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.idFloors = floors
+}
+
 // StoreReset tells the app that the room was lost with the store's last era. No log
 // has that event, so it takes the last id of the room's generation, which is the same from any owner.
 // The room's next meeting waits for it, since the app would skip that id after a higher one.
@@ -135,7 +145,7 @@ func (q *Queue) StoreReset(scene *logpb.Scene, summaries ...*signalpb.Summary) {
 	if !q.ended {
 		end := &signalpb.End{Reason: signalpb.End_REASON_STORE_RESET}
 		event := &signalpb.Event{Position: math.MaxInt64, Kind: &signalpb.Event_Ended{Ended: end}}
-		q.add(q.epoch|math.MaxUint32, q.era, &logpb.Entry{Event: event, TimeUs: time.Now().UnixMicro(), Scene: scene, Summaries: summaries})
+		q.add(q.idFloors.Lift(q.epoch, math.MaxUint64)|math.MaxUint32, q.era, &logpb.Entry{Event: event, TimeUs: time.Now().UnixMicro(), Scene: scene, Summaries: summaries})
 		q.release = q.sender.Hold(q.room, q.epoch)
 		q.wake()
 	}

@@ -1,4 +1,4 @@
-# 320. Webhooks' ids fall after a restore that nobody witnessed. Open
+# 320. Webhooks' ids fall after a restore that nobody witnessed
 
 **Found by** a model that tried to break the fixes to rooms.
 
@@ -38,11 +38,22 @@ In each of those runs the event's `time` was later than any before it, so an app
 
 **Not tried,** for lack of time: the second finder's hint, that an owner announce a loss when such a client resumes. The app would read the room again, but still skip ids until they pass the old ones.
 
-## What is left
+## An owner that keeps its epoch
 
-Every comparison of logs has since begun a generation that follows the clock, and brought an `events.lost`. Ids now fall only if a room keeps its epoch through a restore, though the lost history had given it a later one, or if a clock was set back.
-The first takes an owner that was replaced without hearing of it, and the loss of its successor and that one's standby. `TestWebhookIDsRiseUnderAnOwnerWhoseSuccessorWasLostWithTheLog` shows it, and is expected to fail.
-An app that forgets its last ids at `events.lost`, as the manual says, misses nothing.
+Every comparison of logs has since begun a generation that follows the clock, and brought an `events.lost`. Ids still fell if a room kept its epoch through a restore, though the lost history had given it a later one.
+That takes an owner that was replaced without hearing of it, and the loss of its successor and that one's standby.
 
-We weighed two fixes, and built neither. Claiming every room again after a loss would end the promise that a room whose log is whole goes on with no gap.
-The lineage could lift the upper half of an id. But an id must be the same from every owner, so the room's state and each trimmed log would have to store that, and the last release would send other ids.
+**Fix.** An owner that hears of a later generation than its epoch's logs a *floor*: from some position on, ids begin with the start of that generation. The room's state keeps the floors, so every owner gives an event the same id. Any later crash claim, and any later log, is above the floor.
+It covers the owner's uncommitted entries too. A model that reviewed the design saw that those could then be delivered under the floor before it had committed, and that a successor would give the next ones lower ids. So they are withheld until it has.
+
+| Option | Why not |
+| --- | --- |
+| Claim every room again after a loss | A room whose log is whole is promised no gap, and a loss may have no witness |
+| Stamp each entry with the generation | Entries that were proposed before the restore would keep low ids |
+| Lift every undelivered id, with nothing logged | After a power cut and a crash, repeats would have new ids |
+
+**Tests.** `TestWebhookIDsRiseUnderAnOwnerWhoseSuccessorWasLostWithTheLog` was marked, and now compares the ids that an app gets. `TestLiftedWebhookIDsAreTheSameFromEveryOwnerAndGoOnRising` plays a drain and a crash. The withholding has no test.
+
+**Cost.** One more small entry for each room with webhooks, whenever most of a shard's nodes restart together. It needs version 7.
+
+**What cannot be fixed.** If the clocks go back with the disks and no server outlives that, every process has the very inputs that it had before, and must give out the same ids.

@@ -119,6 +119,7 @@ type Entry struct {
 	//	*Entry_Restored
 	//	*Entry_Invited
 	//	*Entry_ExpectsMovers
+	//	*Entry_IdFloor
 	Detail isEntry_Detail `protobuf_oneof:"detail"`
 	// With a left event, that of the session. With an ended event, those of all sessions, worst first. No decision depends on them.
 	Summaries []*signalpb.Summary `protobuf:"bytes,411,rep,name=summaries,proto3" json:"summaries,omitempty"`
@@ -469,6 +470,15 @@ func (x *Entry) GetExpectsMovers() bool {
 	return false
 }
 
+func (x *Entry) GetIdFloor() *IdFloor {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_IdFloor); ok {
+			return x.IdFloor
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetSummaries() []*signalpb.Summary {
 	if x != nil {
 		return x.Summaries
@@ -749,6 +759,11 @@ type Entry_ExpectsMovers struct {
 	ExpectsMovers bool `protobuf:"varint,234,opt,name=expects_movers,json=expectsMovers,proto3,oneof"`
 }
 
+type Entry_IdFloor struct {
+	// From version 7.
+	IdFloor *IdFloor `protobuf:"bytes,950,opt,name=id_floor,json=idFloor,proto3,oneof"`
+}
+
 func (*Entry_Opened) isEntry_Detail() {}
 
 func (*Entry_Credentials) isEntry_Detail() {}
@@ -806,6 +821,8 @@ func (*Entry_Restored) isEntry_Detail() {}
 func (*Entry_Invited) isEntry_Detail() {}
 
 func (*Entry_ExpectsMovers) isEntry_Detail() {}
+
+func (*Entry_IdFloor) isEntry_Detail() {}
 
 // Moving marks some participants, whose departures are then owed.
 type Moving struct {
@@ -3971,6 +3988,8 @@ type State struct {
 	Unvouched bool `protobuf:"varint,66,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
 	// The last few, oldest first.
 	Breaks []*Break `protobuf:"bytes,67,rep,name=breaks,proto3" json:"breaks,omitempty"`
+	// Oldest first. From version 7.
+	IdFloors []*IdFloor `protobuf:"bytes,950,rep,name=id_floors,json=idFloors,proto3" json:"id_floors,omitempty"`
 	// Those who left before the recently departed, and about whom something was decided, by identity. From version 3.
 	Decided []*DepartedParticipant `protobuf:"bytes,70,rep,name=decided,proto3" json:"decided,omitempty"`
 	// The start of the identity's hash for the others, oldest first. From version 3.
@@ -4268,6 +4287,13 @@ func (x *State) GetBreaks() []*Break {
 	return nil
 }
 
+func (x *State) GetIdFloors() []*IdFloor {
+	if x != nil {
+		return x.IdFloors
+	}
+	return nil
+}
+
 func (x *State) GetDecided() []*DepartedParticipant {
 	if x != nil {
 		return x.Decided
@@ -4555,6 +4581,59 @@ func (x *Predecessor) GetOverruled() bool {
 	return false
 }
 
+// IdFloor is the least epoch in the ids of a room's webhooks, from a position on.
+type IdFloor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdFloor) Reset() {
+	*x = IdFloor{}
+	mi := &file_logpb_entry_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdFloor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdFloor) ProtoMessage() {}
+
+func (x *IdFloor) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdFloor.ProtoReflect.Descriptor instead.
+func (*IdFloor) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *IdFloor) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *IdFloor) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
 // Break is a claim before which the log may have lost records.
 type Break struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4566,7 +4645,7 @@ type Break struct {
 
 func (x *Break) Reset() {
 	*x = Break{}
-	mi := &file_logpb_entry_proto_msgTypes[38]
+	mi := &file_logpb_entry_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4578,7 +4657,7 @@ func (x *Break) String() string {
 func (*Break) ProtoMessage() {}
 
 func (x *Break) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[38]
+	mi := &file_logpb_entry_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4591,7 +4670,7 @@ func (x *Break) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Break.ProtoReflect.Descriptor instead.
 func (*Break) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{38}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Break) GetEpoch() uint64 {
@@ -4654,7 +4733,7 @@ type DepartedParticipant struct {
 
 func (x *DepartedParticipant) Reset() {
 	*x = DepartedParticipant{}
-	mi := &file_logpb_entry_proto_msgTypes[39]
+	mi := &file_logpb_entry_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4666,7 +4745,7 @@ func (x *DepartedParticipant) String() string {
 func (*DepartedParticipant) ProtoMessage() {}
 
 func (x *DepartedParticipant) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[39]
+	mi := &file_logpb_entry_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4679,7 +4758,7 @@ func (x *DepartedParticipant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepartedParticipant.ProtoReflect.Descriptor instead.
 func (*DepartedParticipant) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{39}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DepartedParticipant) GetIdentity() string {
@@ -4856,7 +4935,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_logpb_entry_proto_msgTypes[40]
+	mi := &file_logpb_entry_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4868,7 +4947,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[40]
+	mi := &file_logpb_entry_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4881,7 +4960,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{40}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Removal) GetIdentity() string {
@@ -4935,7 +5014,7 @@ type Removals struct {
 
 func (x *Removals) Reset() {
 	*x = Removals{}
-	mi := &file_logpb_entry_proto_msgTypes[41]
+	mi := &file_logpb_entry_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4947,7 +5026,7 @@ func (x *Removals) String() string {
 func (*Removals) ProtoMessage() {}
 
 func (x *Removals) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[41]
+	mi := &file_logpb_entry_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4960,7 +5039,7 @@ func (x *Removals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removals.ProtoReflect.Descriptor instead.
 func (*Removals) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{41}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Removals) GetRemovals() []*Removal {
@@ -4986,7 +5065,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_logpb_entry_proto_msgTypes[42]
+	mi := &file_logpb_entry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4998,7 +5077,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[42]
+	mi := &file_logpb_entry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5011,7 +5090,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{42}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Command) GetId() uint64 {
@@ -5114,7 +5193,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_logpb_entry_proto_msgTypes[43]
+	mi := &file_logpb_entry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5126,7 +5205,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[43]
+	mi := &file_logpb_entry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5139,7 +5218,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{43}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Member) GetRejoinedAs() *signalpb.Participant {
@@ -5363,7 +5442,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13adminpb/agent.proto\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\x85\x11\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13adminpb/agent.proto\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xb9\x11\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -5396,7 +5475,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\aempty_s\x18\xe8\x01 \x01(\rH\x00R\x06emptyS\x124\n" +
 	"\brestored\x18\xbc\x05 \x01(\v2\x15.lantern.log.RemovalsH\x00R\brestored\x125\n" +
 	"\ainvited\x18\xbd\x05 \x01(\v2\x18.lantern.log.InvitationsH\x00R\ainvited\x12(\n" +
-	"\x0eexpects_movers\x18\xea\x01 \x01(\bH\x00R\rexpectsMovers\x126\n" +
+	"\x0eexpects_movers\x18\xea\x01 \x01(\bH\x00R\rexpectsMovers\x122\n" +
+	"\bid_floor\x18\xb6\a \x01(\v2\x14.lantern.log.IdFloorH\x00R\aidFloor\x126\n" +
 	"\tsummaries\x18\x9b\x03 \x03(\v2\x17.lantern.signal.SummaryR\tsummaries\x12;\n" +
 	"\abrought\x18\xb5\x01 \x01(\v2 .lantern.log.DepartedParticipantR\abrought\x12=\n" +
 	"\vrejoined_as\x18\xbe\x05 \x01(\v2\x1b.lantern.signal.ParticipantR\n" +
@@ -5734,7 +5814,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"stopped_us\x18# \x01(\x03R\tstoppedUs\x12\x1f\n" +
 	"\vfirst_index\x18$ \x01(\x04R\n" +
 	"firstIndex\x12&\n" +
-	"\x0fclock_offset_us\x18% \x01(\x03R\rclockOffsetUs\"\x8f\x12\n" +
+	"\x0fclock_offset_us\x18% \x01(\x03R\rclockOffsetUs\"\xc3\x12\n" +
 	"\x05State\x12:\n" +
 	"\vinvitations\x18\xbc\x05 \x03(\v2\x17.lantern.log.InvitationR\vinvitations\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
@@ -5771,7 +5851,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\fkeeps_losses\x18< \x01(\bR\vkeepsLosses\x12\x18\n" +
 	"\alineage\x18A \x01(\x04R\ahistory\x12\x1c\n" +
 	"\tunvouched\x18B \x01(\bR\tunvouched\x12*\n" +
-	"\x06breaks\x18C \x03(\v2\x12.lantern.log.BreakR\x06breaks\x12:\n" +
+	"\x06breaks\x18C \x03(\v2\x12.lantern.log.BreakR\x06breaks\x122\n" +
+	"\tid_floors\x18\xb6\a \x03(\v2\x14.lantern.log.IdFloorR\bidFloors\x12:\n" +
 	"\adecided\x18F \x03(\v2 .lantern.log.DepartedParticipantR\adecided\x12\x1a\n" +
 	"\battended\x18G \x03(\x06R\battended\x12&\n" +
 	"\x0fbudget_until_us\x18P \x01(\x03R\rbudgetUntilUs\x123\n" +
@@ -5807,7 +5888,10 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\vreplaced_us\x18\x03 \x01(\x03R\n" +
 	"replacedUs\x12!\n" +
 	"\fhanding_over\x18\x04 \x01(\bR\vhandingOver\x12\x1c\n" +
-	"\toverruled\x18\x05 \x01(\bR\toverruled\"9\n" +
+	"\toverruled\x18\x05 \x01(\bR\toverruled\"3\n" +
+	"\aIdFloor\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\"9\n" +
 	"\x05Break\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"\xdb\b\n" +
@@ -5927,7 +6011,7 @@ func file_logpb_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_logpb_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_logpb_entry_proto_goTypes = []any{
 	(Invitation_Fate)(0),          // 0: lantern.log.Invitation.Fate
 	(*Entry)(nil),                 // 1: lantern.log.Entry
@@ -5968,160 +6052,163 @@ var file_logpb_entry_proto_goTypes = []any{
 	(*State)(nil),                 // 36: lantern.log.State
 	(*Tenure)(nil),                // 37: lantern.log.Tenure
 	(*Predecessor)(nil),           // 38: lantern.log.Predecessor
-	(*Break)(nil),                 // 39: lantern.log.Break
-	(*DepartedParticipant)(nil),   // 40: lantern.log.DepartedParticipant
-	(*Removal)(nil),               // 41: lantern.log.Removal
-	(*Removals)(nil),              // 42: lantern.log.Removals
-	(*Command)(nil),               // 43: lantern.log.Command
-	(*Member)(nil),                // 44: lantern.log.Member
-	nil,                           // 45: lantern.log.Override.SetUsEntry
-	nil,                           // 46: lantern.log.Superseded.GivenUsEntry
-	nil,                           // 47: lantern.log.DepartedParticipant.AdminAttributesEntry
-	nil,                           // 48: lantern.log.DepartedParticipant.AttributeOverridesEntry
-	nil,                           // 49: lantern.log.Member.AttributeOverridesEntry
-	(*signalpb.Event)(nil),        // 50: lantern.signal.Event
-	(*signalpb.Transport)(nil),    // 51: lantern.signal.Transport
-	(*signalpb.Summary)(nil),      // 52: lantern.signal.Summary
-	(*signalpb.Participant)(nil),  // 53: lantern.signal.Participant
-	(*signalpb.Grants)(nil),       // 54: lantern.signal.Grants
-	(*signalpb.Freezes)(nil),      // 55: lantern.signal.Freezes
-	(*signalpb.Roster)(nil),       // 56: lantern.signal.Roster
-	(*adminpb.Recording)(nil),     // 57: lantern.admin.Recording
-	(*adminpb.Dispatch)(nil),      // 58: lantern.admin.Dispatch
-	(*adminpb.Job)(nil),           // 59: lantern.admin.Job
-	(*signalpb.Policy)(nil),       // 60: lantern.signal.Policy
-	(*signalpb.GrantsChange)(nil), // 61: lantern.signal.GrantsChange
-	(*signalpb.Guest)(nil),        // 62: lantern.signal.Guest
-	(*signalpb.Track)(nil),        // 63: lantern.signal.Track
-	(signalpb.End_Reason)(0),      // 64: lantern.signal.End.Reason
-	(*Worker)(nil),                // 65: lantern.log.Worker
-	(signalpb.Source)(0),          // 66: lantern.signal.Source
-	(*signalpb.Subscription)(nil), // 67: lantern.signal.Subscription
-	(signalpb.SlotKind)(0),        // 68: lantern.signal.SlotKind
+	(*IdFloor)(nil),               // 39: lantern.log.IdFloor
+	(*Break)(nil),                 // 40: lantern.log.Break
+	(*DepartedParticipant)(nil),   // 41: lantern.log.DepartedParticipant
+	(*Removal)(nil),               // 42: lantern.log.Removal
+	(*Removals)(nil),              // 43: lantern.log.Removals
+	(*Command)(nil),               // 44: lantern.log.Command
+	(*Member)(nil),                // 45: lantern.log.Member
+	nil,                           // 46: lantern.log.Override.SetUsEntry
+	nil,                           // 47: lantern.log.Superseded.GivenUsEntry
+	nil,                           // 48: lantern.log.DepartedParticipant.AdminAttributesEntry
+	nil,                           // 49: lantern.log.DepartedParticipant.AttributeOverridesEntry
+	nil,                           // 50: lantern.log.Member.AttributeOverridesEntry
+	(*signalpb.Event)(nil),        // 51: lantern.signal.Event
+	(*signalpb.Transport)(nil),    // 52: lantern.signal.Transport
+	(*signalpb.Summary)(nil),      // 53: lantern.signal.Summary
+	(*signalpb.Participant)(nil),  // 54: lantern.signal.Participant
+	(*signalpb.Grants)(nil),       // 55: lantern.signal.Grants
+	(*signalpb.Freezes)(nil),      // 56: lantern.signal.Freezes
+	(*signalpb.Roster)(nil),       // 57: lantern.signal.Roster
+	(*adminpb.Recording)(nil),     // 58: lantern.admin.Recording
+	(*adminpb.Dispatch)(nil),      // 59: lantern.admin.Dispatch
+	(*adminpb.Job)(nil),           // 60: lantern.admin.Job
+	(*signalpb.Policy)(nil),       // 61: lantern.signal.Policy
+	(*signalpb.GrantsChange)(nil), // 62: lantern.signal.GrantsChange
+	(*signalpb.Guest)(nil),        // 63: lantern.signal.Guest
+	(*signalpb.Track)(nil),        // 64: lantern.signal.Track
+	(signalpb.End_Reason)(0),      // 65: lantern.signal.End.Reason
+	(*Worker)(nil),                // 66: lantern.log.Worker
+	(signalpb.Source)(0),          // 67: lantern.signal.Source
+	(*signalpb.Subscription)(nil), // 68: lantern.signal.Subscription
+	(signalpb.SlotKind)(0),        // 69: lantern.signal.SlotKind
 }
 var file_logpb_entry_proto_depIdxs = []int32{
-	50,  // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
+	51,  // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
 	22,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
 	23,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
-	51,  // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
+	52,  // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
 	29,  // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
 	30,  // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
 	20,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
 	24,  // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
 	27,  // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
-	40,  // 9: lantern.log.Entry.recovered:type_name -> lantern.log.DepartedParticipant
+	41,  // 9: lantern.log.Entry.recovered:type_name -> lantern.log.DepartedParticipant
 	11,  // 10: lantern.log.Entry.recording:type_name -> lantern.log.Recording
 	12,  // 11: lantern.log.Entry.agents:type_name -> lantern.log.Agents
 	2,   // 12: lantern.log.Entry.moving:type_name -> lantern.log.Moving
 	7,   // 13: lantern.log.Entry.tallies:type_name -> lantern.log.Tallies
-	42,  // 14: lantern.log.Entry.restored:type_name -> lantern.log.Removals
+	43,  // 14: lantern.log.Entry.restored:type_name -> lantern.log.Removals
 	6,   // 15: lantern.log.Entry.invited:type_name -> lantern.log.Invitations
-	52,  // 16: lantern.log.Entry.summaries:type_name -> lantern.signal.Summary
-	40,  // 17: lantern.log.Entry.brought:type_name -> lantern.log.DepartedParticipant
-	53,  // 18: lantern.log.Entry.rejoined_as:type_name -> lantern.signal.Participant
-	53,  // 19: lantern.log.Entry.sender:type_name -> lantern.signal.Participant
-	18,  // 20: lantern.log.Entry.ended_sessions:type_name -> lantern.log.EndedSession
-	17,  // 21: lantern.log.Entry.saving:type_name -> lantern.log.Saving
-	10,  // 22: lantern.log.Entry.scene:type_name -> lantern.log.Scene
-	24,  // 23: lantern.log.Moving.override:type_name -> lantern.log.Override
-	53,  // 24: lantern.log.TransferToken.participant:type_name -> lantern.signal.Participant
-	54,  // 25: lantern.log.TransferToken.grants:type_name -> lantern.signal.Grants
-	40,  // 26: lantern.log.TransferToken.decided:type_name -> lantern.log.DepartedParticipant
-	3,   // 27: lantern.log.KeptTransferToken.transfer_token:type_name -> lantern.log.TransferToken
-	0,   // 28: lantern.log.Invitation.fate:type_name -> lantern.log.Invitation.Fate
-	5,   // 29: lantern.log.Invitations.invitations:type_name -> lantern.log.Invitation
-	8,   // 30: lantern.log.Tallies.tallies:type_name -> lantern.log.Tally
-	55,  // 31: lantern.log.Tally.freezes:type_name -> lantern.signal.Freezes
-	9,   // 32: lantern.log.Tally.usage:type_name -> lantern.log.Usage
-	56,  // 33: lantern.log.Scene.roster:type_name -> lantern.signal.Roster
-	57,  // 34: lantern.log.Recording.shown:type_name -> lantern.admin.Recording
-	58,  // 35: lantern.log.Agents.dispatches:type_name -> lantern.admin.Dispatch
-	13,  // 36: lantern.log.Agents.jobs:type_name -> lantern.log.Job
-	59,  // 37: lantern.log.Job.shown:type_name -> lantern.admin.Job
-	60,  // 38: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
-	15,  // 39: lantern.log.Saved.timeline:type_name -> lantern.log.Timeline
-	16,  // 40: lantern.log.Timeline.started:type_name -> lantern.log.Moment
-	16,  // 41: lantern.log.Timeline.detached:type_name -> lantern.log.Moment
-	16,  // 42: lantern.log.Timeline.ended:type_name -> lantern.log.Moment
-	16,  // 43: lantern.log.Timeline.configured:type_name -> lantern.log.Moment
-	14,  // 44: lantern.log.Saving.saved:type_name -> lantern.log.Saved
-	54,  // 45: lantern.log.EndedSession.grants:type_name -> lantern.signal.Grants
-	21,  // 46: lantern.log.Presence.absences:type_name -> lantern.log.Absence
-	54,  // 47: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
-	51,  // 48: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
-	24,  // 49: lantern.log.Credentials.override:type_name -> lantern.log.Override
-	54,  // 50: lantern.log.Override.signed:type_name -> lantern.signal.Grants
-	61,  // 51: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
-	54,  // 52: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
-	25,  // 53: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
-	45,  // 54: lantern.log.Override.set_us:type_name -> lantern.log.Override.SetUsEntry
-	61,  // 55: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
-	54,  // 56: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
-	46,  // 57: lantern.log.Superseded.given_us:type_name -> lantern.log.Superseded.GivenUsEntry
-	62,  // 58: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
-	54,  // 59: lantern.log.Guest.grants:type_name -> lantern.signal.Grants
-	31,  // 60: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
-	32,  // 61: lantern.log.Progress.slots:type_name -> lantern.log.Slot
-	35,  // 62: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
-	34,  // 63: lantern.log.Slot.media:type_name -> lantern.log.Block
-	34,  // 64: lantern.log.Slot.rtx:type_name -> lantern.log.Block
-	34,  // 65: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
-	33,  // 66: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
-	5,   // 67: lantern.log.State.invitations:type_name -> lantern.log.Invitation
-	22,  // 68: lantern.log.State.settings:type_name -> lantern.log.Settings
-	44,  // 69: lantern.log.State.members:type_name -> lantern.log.Member
-	63,  // 70: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	43,  // 71: lantern.log.State.commands:type_name -> lantern.log.Command
-	64,  // 72: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
-	41,  // 73: lantern.log.State.removals:type_name -> lantern.log.Removal
-	41,  // 74: lantern.log.State.readmissions:type_name -> lantern.log.Removal
-	40,  // 75: lantern.log.State.recently_departed:type_name -> lantern.log.DepartedParticipant
-	60,  // 76: lantern.log.State.policy:type_name -> lantern.signal.Policy
-	27,  // 77: lantern.log.State.guests:type_name -> lantern.log.Guest
-	19,  // 78: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
-	39,  // 79: lantern.log.State.breaks:type_name -> lantern.log.Break
-	40,  // 80: lantern.log.State.decided:type_name -> lantern.log.DepartedParticipant
-	62,  // 81: lantern.log.State.returning:type_name -> lantern.signal.Guest
-	38,  // 82: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
-	40,  // 83: lantern.log.State.earlier_departed:type_name -> lantern.log.DepartedParticipant
-	37,  // 84: lantern.log.State.tenures:type_name -> lantern.log.Tenure
-	40,  // 85: lantern.log.State.continued:type_name -> lantern.log.DepartedParticipant
-	14,  // 86: lantern.log.State.saved:type_name -> lantern.log.Saved
-	11,  // 87: lantern.log.State.recordings:type_name -> lantern.log.Recording
-	12,  // 88: lantern.log.State.agents:type_name -> lantern.log.Agents
-	4,   // 89: lantern.log.State.transfer_tokens:type_name -> lantern.log.KeptTransferToken
-	28,  // 90: lantern.log.State.session_exits:type_name -> lantern.log.Exit
-	28,  // 91: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
-	15,  // 92: lantern.log.State.timeline:type_name -> lantern.log.Timeline
-	52,  // 93: lantern.log.State.last_summaries:type_name -> lantern.signal.Summary
-	65,  // 94: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
-	47,  // 95: lantern.log.DepartedParticipant.admin_attributes:type_name -> lantern.log.DepartedParticipant.AdminAttributesEntry
-	24,  // 96: lantern.log.DepartedParticipant.override:type_name -> lantern.log.Override
-	66,  // 97: lantern.log.DepartedParticipant.silenced:type_name -> lantern.signal.Source
-	54,  // 98: lantern.log.DepartedParticipant.grants:type_name -> lantern.signal.Grants
-	53,  // 99: lantern.log.DepartedParticipant.rejoined_as:type_name -> lantern.signal.Participant
-	48,  // 100: lantern.log.DepartedParticipant.attribute_overrides:type_name -> lantern.log.DepartedParticipant.AttributeOverridesEntry
-	41,  // 101: lantern.log.Removals.removals:type_name -> lantern.log.Removal
-	50,  // 102: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	53,  // 103: lantern.log.Member.rejoined_as:type_name -> lantern.signal.Participant
-	53,  // 104: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	23,  // 105: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	67,  // 106: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	31,  // 107: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	24,  // 108: lantern.log.Member.override:type_name -> lantern.log.Override
-	66,  // 109: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	66,  // 110: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	31,  // 111: lantern.log.Member.outlasting:type_name -> lantern.log.Progress
-	68,  // 112: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
-	8,   // 113: lantern.log.Member.tally:type_name -> lantern.log.Tally
-	49,  // 114: lantern.log.Member.attribute_overrides:type_name -> lantern.log.Member.AttributeOverridesEntry
-	26,  // 115: lantern.log.DepartedParticipant.AttributeOverridesEntry.value:type_name -> lantern.log.AttributeOverride
-	26,  // 116: lantern.log.Member.AttributeOverridesEntry.value:type_name -> lantern.log.AttributeOverride
-	117, // [117:117] is the sub-list for method output_type
-	117, // [117:117] is the sub-list for method input_type
-	117, // [117:117] is the sub-list for extension type_name
-	117, // [117:117] is the sub-list for extension extendee
-	0,   // [0:117] is the sub-list for field type_name
+	39,  // 16: lantern.log.Entry.id_floor:type_name -> lantern.log.IdFloor
+	53,  // 17: lantern.log.Entry.summaries:type_name -> lantern.signal.Summary
+	41,  // 18: lantern.log.Entry.brought:type_name -> lantern.log.DepartedParticipant
+	54,  // 19: lantern.log.Entry.rejoined_as:type_name -> lantern.signal.Participant
+	54,  // 20: lantern.log.Entry.sender:type_name -> lantern.signal.Participant
+	18,  // 21: lantern.log.Entry.ended_sessions:type_name -> lantern.log.EndedSession
+	17,  // 22: lantern.log.Entry.saving:type_name -> lantern.log.Saving
+	10,  // 23: lantern.log.Entry.scene:type_name -> lantern.log.Scene
+	24,  // 24: lantern.log.Moving.override:type_name -> lantern.log.Override
+	54,  // 25: lantern.log.TransferToken.participant:type_name -> lantern.signal.Participant
+	55,  // 26: lantern.log.TransferToken.grants:type_name -> lantern.signal.Grants
+	41,  // 27: lantern.log.TransferToken.decided:type_name -> lantern.log.DepartedParticipant
+	3,   // 28: lantern.log.KeptTransferToken.transfer_token:type_name -> lantern.log.TransferToken
+	0,   // 29: lantern.log.Invitation.fate:type_name -> lantern.log.Invitation.Fate
+	5,   // 30: lantern.log.Invitations.invitations:type_name -> lantern.log.Invitation
+	8,   // 31: lantern.log.Tallies.tallies:type_name -> lantern.log.Tally
+	56,  // 32: lantern.log.Tally.freezes:type_name -> lantern.signal.Freezes
+	9,   // 33: lantern.log.Tally.usage:type_name -> lantern.log.Usage
+	57,  // 34: lantern.log.Scene.roster:type_name -> lantern.signal.Roster
+	58,  // 35: lantern.log.Recording.shown:type_name -> lantern.admin.Recording
+	59,  // 36: lantern.log.Agents.dispatches:type_name -> lantern.admin.Dispatch
+	13,  // 37: lantern.log.Agents.jobs:type_name -> lantern.log.Job
+	60,  // 38: lantern.log.Job.shown:type_name -> lantern.admin.Job
+	61,  // 39: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
+	15,  // 40: lantern.log.Saved.timeline:type_name -> lantern.log.Timeline
+	16,  // 41: lantern.log.Timeline.started:type_name -> lantern.log.Moment
+	16,  // 42: lantern.log.Timeline.detached:type_name -> lantern.log.Moment
+	16,  // 43: lantern.log.Timeline.ended:type_name -> lantern.log.Moment
+	16,  // 44: lantern.log.Timeline.configured:type_name -> lantern.log.Moment
+	14,  // 45: lantern.log.Saving.saved:type_name -> lantern.log.Saved
+	55,  // 46: lantern.log.EndedSession.grants:type_name -> lantern.signal.Grants
+	21,  // 47: lantern.log.Presence.absences:type_name -> lantern.log.Absence
+	55,  // 48: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
+	52,  // 49: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
+	24,  // 50: lantern.log.Credentials.override:type_name -> lantern.log.Override
+	55,  // 51: lantern.log.Override.signed:type_name -> lantern.signal.Grants
+	62,  // 52: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
+	55,  // 53: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
+	25,  // 54: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
+	46,  // 55: lantern.log.Override.set_us:type_name -> lantern.log.Override.SetUsEntry
+	62,  // 56: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
+	55,  // 57: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
+	47,  // 58: lantern.log.Superseded.given_us:type_name -> lantern.log.Superseded.GivenUsEntry
+	63,  // 59: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
+	55,  // 60: lantern.log.Guest.grants:type_name -> lantern.signal.Grants
+	31,  // 61: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
+	32,  // 62: lantern.log.Progress.slots:type_name -> lantern.log.Slot
+	35,  // 63: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
+	34,  // 64: lantern.log.Slot.media:type_name -> lantern.log.Block
+	34,  // 65: lantern.log.Slot.rtx:type_name -> lantern.log.Block
+	34,  // 66: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
+	33,  // 67: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
+	5,   // 68: lantern.log.State.invitations:type_name -> lantern.log.Invitation
+	22,  // 69: lantern.log.State.settings:type_name -> lantern.log.Settings
+	45,  // 70: lantern.log.State.members:type_name -> lantern.log.Member
+	64,  // 71: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	44,  // 72: lantern.log.State.commands:type_name -> lantern.log.Command
+	65,  // 73: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	42,  // 74: lantern.log.State.removals:type_name -> lantern.log.Removal
+	42,  // 75: lantern.log.State.readmissions:type_name -> lantern.log.Removal
+	41,  // 76: lantern.log.State.recently_departed:type_name -> lantern.log.DepartedParticipant
+	61,  // 77: lantern.log.State.policy:type_name -> lantern.signal.Policy
+	27,  // 78: lantern.log.State.guests:type_name -> lantern.log.Guest
+	19,  // 79: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
+	40,  // 80: lantern.log.State.breaks:type_name -> lantern.log.Break
+	39,  // 81: lantern.log.State.id_floors:type_name -> lantern.log.IdFloor
+	41,  // 82: lantern.log.State.decided:type_name -> lantern.log.DepartedParticipant
+	63,  // 83: lantern.log.State.returning:type_name -> lantern.signal.Guest
+	38,  // 84: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
+	41,  // 85: lantern.log.State.earlier_departed:type_name -> lantern.log.DepartedParticipant
+	37,  // 86: lantern.log.State.tenures:type_name -> lantern.log.Tenure
+	41,  // 87: lantern.log.State.continued:type_name -> lantern.log.DepartedParticipant
+	14,  // 88: lantern.log.State.saved:type_name -> lantern.log.Saved
+	11,  // 89: lantern.log.State.recordings:type_name -> lantern.log.Recording
+	12,  // 90: lantern.log.State.agents:type_name -> lantern.log.Agents
+	4,   // 91: lantern.log.State.transfer_tokens:type_name -> lantern.log.KeptTransferToken
+	28,  // 92: lantern.log.State.session_exits:type_name -> lantern.log.Exit
+	28,  // 93: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
+	15,  // 94: lantern.log.State.timeline:type_name -> lantern.log.Timeline
+	53,  // 95: lantern.log.State.last_summaries:type_name -> lantern.signal.Summary
+	66,  // 96: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
+	48,  // 97: lantern.log.DepartedParticipant.admin_attributes:type_name -> lantern.log.DepartedParticipant.AdminAttributesEntry
+	24,  // 98: lantern.log.DepartedParticipant.override:type_name -> lantern.log.Override
+	67,  // 99: lantern.log.DepartedParticipant.silenced:type_name -> lantern.signal.Source
+	55,  // 100: lantern.log.DepartedParticipant.grants:type_name -> lantern.signal.Grants
+	54,  // 101: lantern.log.DepartedParticipant.rejoined_as:type_name -> lantern.signal.Participant
+	49,  // 102: lantern.log.DepartedParticipant.attribute_overrides:type_name -> lantern.log.DepartedParticipant.AttributeOverridesEntry
+	42,  // 103: lantern.log.Removals.removals:type_name -> lantern.log.Removal
+	51,  // 104: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	54,  // 105: lantern.log.Member.rejoined_as:type_name -> lantern.signal.Participant
+	54,  // 106: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	23,  // 107: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	68,  // 108: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	31,  // 109: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	24,  // 110: lantern.log.Member.override:type_name -> lantern.log.Override
+	67,  // 111: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	67,  // 112: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	31,  // 113: lantern.log.Member.outlasting:type_name -> lantern.log.Progress
+	69,  // 114: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
+	8,   // 115: lantern.log.Member.tally:type_name -> lantern.log.Tally
+	50,  // 116: lantern.log.Member.attribute_overrides:type_name -> lantern.log.Member.AttributeOverridesEntry
+	26,  // 117: lantern.log.DepartedParticipant.AttributeOverridesEntry.value:type_name -> lantern.log.AttributeOverride
+	26,  // 118: lantern.log.Member.AttributeOverridesEntry.value:type_name -> lantern.log.AttributeOverride
+	119, // [119:119] is the sub-list for method output_type
+	119, // [119:119] is the sub-list for method input_type
+	119, // [119:119] is the sub-list for extension type_name
+	119, // [119:119] is the sub-list for extension extendee
+	0,   // [0:119] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -6160,15 +6247,16 @@ func file_logpb_entry_proto_init() {
 		(*Entry_Restored)(nil),
 		(*Entry_Invited)(nil),
 		(*Entry_ExpectsMovers)(nil),
+		(*Entry_IdFloor)(nil),
 	}
-	file_logpb_entry_proto_msgTypes[43].OneofWrappers = []any{}
+	file_logpb_entry_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_entry_proto_rawDesc), len(file_logpb_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,6 +28,7 @@ type Store interface {
 	InDoubt(shard int) bool
 	Time(shard int) time.Duration
 	Lineage(shard int) uint64
+	LastHeartbeat(shard int) *clusterpb.LeaderHeartbeat
 	Version(shard int) uint32
 }
 

@@ -127,6 +127,7 @@ func (o *Owner) vouch() {
 		o.outgoing.vouched = true
 		o.transports.vouched()
 	}
+	o.webhooks.liftIDs()
 }
 
 // takeover is how a room came to run here, until that has been logged.

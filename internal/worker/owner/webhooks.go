@@ -2,8 +2,11 @@ package owner
 
 import (
 	"context"
+	"math"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -19,7 +22,14 @@ type webhooks struct {
 	cancel context.CancelFunc
 	// markedAt is the position at which this owner last changed the log's mark for other rooms' losses.
 	markedAt uint64
+	// lifting is the epoch of a floor for ids that is yet to commit, or 0. Withheld has the entries that have committed ahead of it.
+	// A successor that lacked the floor would give them lower ids, and the app would skip those that it had yet to get.
+	lifting  uint64
+	withheld []*logpb.Entry
 }
+
+// given returns the position through which the queue may know the log.
+func (h *webhooks) given() uint64 { return h.journal.Committed() - uint64(len(h.withheld)) }
 
 func (h *webhooks) waiting() bool { return h.host.Webhooks != nil && h.queue == nil }
 
@@ -28,14 +38,14 @@ func (h *webhooks) start(wholeLog bool) (err error) {
 	j := h.journal
 	from := webhook.From{
 		Shard: h.shard, Notified: h.state.Notified(), Lost: h.state.WebhooksLost(),
-		GapIsLoss: !h.state.Legacy(), Ended: h.state.Ended(), KeepsLosses: h.state.KeepsLosses(),
+		GapIsLoss: !h.state.Legacy(), Ended: h.state.Ended(), KeepsLosses: h.state.KeepsLosses(), IDFloors: h.state.IDFloors(),
 	}
 	if !h.waiting() || !wholeLog && from.Notified < j.First() {
 		return nil
 	}
 	var ctx context.Context
 	ctx, h.cancel = context.WithCancel(context.Background())
-	h.queue, err = h.host.Webhooks.Resume(ctx, &logpb.Log{Room: h.name, Claim: h.claim, First: j.First(), Records: j.Records(j.Committed())}, from)
+	h.queue, err = h.host.Webhooks.Resume(ctx, &logpb.Log{Room: h.name, Claim: h.claim, First: j.First(), Records: j.Records(h.given())}, from)
 	return err
 }
 
@@ -46,8 +56,32 @@ func (h *webhooks) leaveToSuccessor() {
 }
 
 func (h *webhooks) add(committed *logpb.Entry) {
+	h.withheld = append(h.withheld, committed)
+	if committed.GetIdFloor().GetEpoch() < h.lifting {
+		return
+	}
 	if h.queue != nil {
-		h.queue.Add(h.epoch, committed)
+		for _, entry := range h.withheld {
+			h.queue.Add(h.epoch, entry)
+		}
+	}
+	clear(h.withheld)
+	h.lifting, h.withheld = 0, h.withheld[:0]
+}
+
+// liftIDs keeps the ids of all events that are yet to commit above any that the store's earlier generations may have lost.
+// A new era ends the meeting instead, with an id that must be below that era's.
+func (h *webhooks) liftIDs() {
+	leader, from := h.host.Store.LastHeartbeat(h.shard), h.journal.Committed()+1
+	floor := uint64(epochs.FirstEpoch(leader.GetGeneration()))
+	possible := h.host.Webhooks != nil && h.state.Version() >= version.IDFloors && leader.GetEra() == epochs.EraOf(h.claim)
+	if !possible || floor <= h.state.IDFloors().Lift(h.epoch, math.MaxUint64) {
+		return
+	}
+	h.lifting = floor
+	h.journal.propose(&logpb.Entry{Detail: &logpb.Entry_IdFloor{IdFloor: &logpb.IdFloor{Epoch: floor, From: from}}})
+	if h.queue != nil {
+		h.queue.SetIDFloors(h.state.IDFloors())
 	}
 }
 
@@ -119,7 +153,7 @@ func (h *webhooks) vouch() {
 	if h.queue == nil {
 		return
 	}
-	if settled := h.queue.Settled(h.journal.Committed()); settled > h.state.Notified() {
+	if settled := h.queue.Settled(h.given()); settled > h.state.Notified() {
 		if settled == h.journal.Last() {
 			settled++ // The entry covers itself, or an idle room would never come to rest.
 		}
