@@ -47,12 +47,11 @@ func (t *track) heldUp(p *Packet, now time.Duration) bool {
 	return t.room.swamped && !t.screen() && !p.retransmitted && now-p.Captured > oldest
 }
 
-// NextShed returns the first step after some that would take away any video.
-func (r *Room) NextShed(steps int) int {
-	next := MaxShed
+// NextShed returns the first step after some that would take away any video, or 0 if there is none.
+func (r *Room) NextShed(steps int) (next int) {
 	consider := func(step int, bites bool) {
-		if bites && step > steps {
-			next = min(next, step)
+		if bites && step > steps && (next == 0 || step < next) {
+			next = step
 		}
 	}
 	for _, m := range r.members {
@@ -70,9 +69,20 @@ func (r *Room) NextShed(steps int) int {
 			consider(shedHalf, s != main)
 			consider(ShedSmall, s != main)
 			consider(shedMainFrames, temporal)
+			consider(MaxShed, true)
 		}
 	}
 	return next
+}
+
+// Carries reports whether any track has lately had a packet.
+func (r *Room) Carries(now time.Duration) bool {
+	for _, t := range r.tracks {
+		if t.heard != 0 && now-t.heard < inboundSilence {
+			return true
+		}
+	}
+	return false
 }
 
 // Demand is the packets of video a second that a Room takes in and sends out.

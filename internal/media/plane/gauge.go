@@ -69,6 +69,10 @@ func (part *partition) survey() {
 	if span < surveyInterval {
 		return
 	}
+	// With no media it has few turns, and has nothing to catch up with between two that came late.
+	if g.lag > 0 && !part.media.Carries(now) {
+		g.lag, g.behindSince = 0, 0
+	}
 	packets := int(part.traffic.SentPackets+part.traffic.ReceivedPackets) - part.takeFloods(span)
 	part.totals.traffic.add(part.traffic)
 	r := reading{people: len(part.peers), quiet: part.cut || part.media.Quiet(now), lag: g.lag, steps: int(part.steps.Load())}

@@ -3,6 +3,8 @@ package plane
 import (
 	"testing"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/media/forward"
 )
 
 // pausedAfter plays a loop that is 75% busy, half of that with a large room's video, and from which
@@ -60,5 +62,49 @@ func TestAShortShortageIsNotBorneByTheBusiestRoomsAlone(t *testing.T) {
 	}
 	if latest > shortage/3 {
 		t.Errorf("the loop lost %v, and some video waited for %v", shortage/3, latest)
+	}
+}
+
+// runLate plays a loop that is far from full, and on which every turn comes late. It calls each after every pass.
+func (s *slowLoop) runLate(length time.Duration, each func()) {
+	hog, _ := bareRoom(s.plane)
+	hog.Start()
+	for end := s.now + length; s.now < end; s.now += 40 * ms {
+		hog.each(inTurn(func(*partition) { s.now += 30 * ms }))
+		s.act()
+		s.loop.Pass()
+		each()
+	}
+}
+
+func (m *meeting) steps() int { return int(m.placements[0].partition.steps.Load()) }
+
+// Bug 4643. So looks any room whose cameras have yet to reach its new owner.
+func TestARoomWithNoVideoShedsNothing(t *testing.T) {
+	t.Parallel()
+	s := newSlowLoop()
+	m := s.open(1, 3, 1, true)[0]
+	m.due = never
+	s.runLate(5*time.Second, func() {
+		s.report(m)
+		if m.steps() > 0 || s.plane.triage.strained.Load() {
+			t.Fatalf("it counts as behind, and has shed %d steps", m.steps())
+		}
+	})
+}
+
+// Bug 4643.
+func TestLateTurnsCostEverybodysSmallTilesBeforeAnybodysMainTile(t *testing.T) {
+	t.Parallel()
+	s := newSlowLoop()
+	all := s.open(8, 2, 1, true)
+	all[0].Unpublish(smallTile)
+	s.runLate(5*time.Second, func() {
+		if all[0].steps() == forward.MaxShed && all[7].steps() < forward.ShedSmall {
+			t.Fatalf("one room has lost its main tile, and another has shed only %d steps", all[7].steps())
+		}
+	})
+	if all[7].steps() == 0 {
+		t.Error("nothing was shed")
 	}
 }

@@ -111,24 +111,43 @@ func (t *triage) shedAll(partitions []*partition, why reason, now time.Duration)
 }
 
 // relieveLaggards sheds the partitions that are behind while loops are free. A heavy one is too much for the one core that it can use.
-// A light one has only waited for its turn, so it is not blamed, and gets its video back together with the others.
+// A light one has only waited for its turn, so it is not blamed. It sheds in step with the others, and gets its video back together with them.
 func (t *triage) relieveLaggards(partitions []*partition, timeout time.Duration, w window) {
+	var light []*partition
 	for _, part := range partitions {
-		why := everyone
-		if part.burden.rate*w.packetCost >= offenderShare {
-			why = backlog
-		}
-		if part.canShed() && part.burden.behind >= timeout {
-			t.shedAll([]*partition{part}, why, w.end)
+		switch b := part.burden; {
+		case !part.canShed() || b.behind < timeout:
+		case b.rate*w.packetCost >= offenderShare:
+			t.shedAll([]*partition{part}, backlog, w.end)
+		default:
+			light = append(light, part)
 		}
 	}
+	t.shedAll(nextInLine(mildest(light)), everyone, w.end)
+}
+
+// mildest returns the partitions whose next step is the earliest of all.
+func mildest(partitions []*partition) []*partition {
+	step := forward.MaxShed
+	for _, part := range partitions {
+		step = min(step, part.burden.next)
+	}
+	return matching(partitions, func(part *partition) bool { return part.burden.next == step })
+}
+
+// nextInLine returns those that take a step which some partitions all have next. If only main tiles are left,
+// the rooms that came last give theirs up, a few at a time.
+func nextInLine(partitions []*partition) []*partition {
+	if len(partitions) == 0 || partitions[0].burden.next < forward.MaxShed {
+		return partitions
+	}
+	return partitions[len(partitions)-(len(partitions)+lastResortShare-1)/lastResortShare:]
 }
 
 // relieveLoops has those who are next in line shed a step.
 func (t *triage) relieveLoops(partitions []*partition, w window) {
 	all, now := sumUsage(partitions, w), w.end
 	var restored, offenders, newcomers, others []*partition
-	mildest := forward.MaxShed
 	for _, part := range partitions {
 		switch b := part.burden; {
 		case !part.canShed():
@@ -137,10 +156,10 @@ func (t *triage) relieveLoops(partitions []*partition, w window) {
 		case part.isNew(now) && all.settled > 0 && b.next <= forward.ShedSmall:
 			newcomers = append(newcomers, part)
 		default:
-			others, mildest = append(others, part), min(mildest, b.next)
+			others = append(others, part)
 		}
 	}
-	others = matching(others, func(part *partition) bool { return part.burden.next == mildest })
+	others = mildest(others)
 	restored = matching(others, func(part *partition) bool { return part.burden.onProbation(now) })
 	switch {
 	case len(offenders) > 0:
@@ -151,11 +170,8 @@ func (t *triage) relieveLoops(partitions []*partition, w window) {
 		// What the culprits have shed gets time to work before anybody else pays.
 	case len(restored) > 0:
 		t.shedAll(restored, everyone, now)
-	case mildest < forward.MaxShed:
-		t.shedAll(others, everyone, now)
 	default:
-		// Only main tiles are left. The rooms that came last give theirs up, a few at a time.
-		t.shedAll(others[len(others)-(len(others)+lastResortShare-1)/lastResortShare:], everyone, now)
+		t.shedAll(nextInLine(others), everyone, now)
 	}
 }
 
