@@ -24,16 +24,24 @@ type notice struct {
 	to       []netip.AddrPort
 	sends    int
 	sendAt   time.Duration
+	// held says that it has yet to be released.
+	held bool
 }
 
 // plan addresses a proof, if there is one, to the worker of an ICE session that is ending.
-func (n *notice) plan(old *ice, proof []byte, now time.Duration) {
-	*n = notice{proof: proof, username: old.username(), password: old.password, to: old.candidates}
+func (n *notice) plan(old *ice, proof []byte) {
+	*n = notice{held: len(proof) > 0, proof: proof, username: old.username(), password: old.password, to: old.candidates}
 	if old.selected.IsValid() {
 		n.to = []netip.AddrPort{old.selected}
 	}
-	if len(proof) > 0 {
-		old.t.c.alarm.set(&n.sendAt, now+firstNotice)
+}
+
+// release has the notice sent, once the worker shows that it still runs, or the client can no longer tell.
+// A crowd's notices would only flood the machine of one that has died.
+func (n *notice) release(t *transport, now time.Duration) {
+	if n.held {
+		n.held = false
+		t.c.alarm.set(&n.sendAt, now+firstNotice)
 	}
 }
 

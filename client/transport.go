@@ -229,6 +229,7 @@ func (t *transport) restart(epoch uint64, route *signalpb.Route, seamless bool, 
 		// no socket to be had the call goes on here, and the gate drops what it sends.
 		_ = t.rebind()
 		t.failed = nil
+		t.notice.release(t, now)
 	}
 	t.ahead = t.ice.restart(epoch, route, seamless, expected, now)
 	if t.ahead {
@@ -245,7 +246,7 @@ func (t *transport) leave(epoch uint64, proof []byte, seamless bool, now time.Du
 		if t.ice.detoured() {
 			t.failed = append(slices.Clip(t.failed), t.ice.selected)
 		}
-		t.notice.plan(&t.ice, proof, now)
+		t.notice.plan(&t.ice, proof)
 	}
 }
 
@@ -347,6 +348,7 @@ func (t *transport) receiveInTurn(d []byte, from netip.AddrPort) {
 		ok = t.receiveSTUN(d, from, now)
 	case slices.Contains(t.failed, from):
 		c.stats.StalePackets++
+		t.notice.release(t, now)
 	case d[0] >= 20 && d[0] < 64:
 		ok = t.handshake != nil && from == t.ice.sendTo && t.handshake.push(d)
 	case d[0]>>6 != 2:
