@@ -69,7 +69,7 @@ func (r *reporter) send(now time.Duration) {
 	m := r.member
 	alone := m.isThirdParty() && r.sendAlone(now)
 	if m.quiet(now) {
-		m.out.sendControl(feedback.AppendReceiverReport(m.out.path.Buffer(), 0, nil))
+		r.sendEmpty()
 		return
 	}
 	blocks := r.receptionBlocks(now)
@@ -99,6 +99,11 @@ func (r *reporter) send(now time.Duration) {
 	m.out.sendControl(packet)
 }
 
+func (r *reporter) sendEmpty() {
+	out := &r.member.out
+	out.sendControl(feedback.AppendReceiverReport(out.path.Buffer(), 0, nil))
+}
+
 // sendAlone sends each slot's sender report in a datagram of its own, and reports whether it could. Some standard players look for one
 // only at a datagram's start, and send no RTCP but in answer to it. They show by that that they are there, so an idle slot has a report too.
 func (r *reporter) sendAlone(now time.Duration) (sent bool) {
@@ -125,10 +130,11 @@ func (s *slot) realign(now time.Duration) {
 	}
 }
 
-// ReportIfIdle brings the next report forward for a member that is sent no media. It learns by nothing else that a new path carries SRTCP.
+// ReportIfIdle sends one more report to a member that is sent no media. It learns by nothing else that a new path carries SRTCP.
+// The regular ones stay where start has spread them, or a drained room's would all leave together from then on.
 func (m *Member) ReportIfIdle(now time.Duration) {
-	if m.idle() {
-		m.reportNow(now)
+	if m.live && m.idle() {
+		m.reporter.send(now)
 	}
 }
 
@@ -149,15 +155,11 @@ func (r *reporter) planSpare(now time.Duration) {
 	}
 }
 
-func (m *Member) reportNow(now time.Duration) {
-	m.reporter.due = now
-	m.wake(now)
-}
-
 // ReportPromptly sends the member a report at once, and again in case that is lost.
 func (m *Member) ReportPromptly(now time.Duration) {
 	if m.reporter.prompt == 0 {
-		m.reportNow(now)
+		m.reporter.due = now
+		m.wake(now)
 	}
 	m.reporter.prompt = promptReports
 }

@@ -155,7 +155,8 @@ func (p *peer) admit(from netip.AddrPort) {
 // reach takes the first sign that the client has found this owner.
 func (p *peer) reach(path udp.Path) {
 	part, now := p.partition, p.partition.now()
-	if part.toPrevious.link != nil {
+	leavesRelay := part.toPrevious.link != nil
+	if leavesRelay {
 		p.startPathSwitch()
 	}
 	p.path = path
@@ -167,7 +168,7 @@ func (p *peer) reach(path udp.Path) {
 	}
 	if p.member != nil && !part.cut {
 		p.member.Arrive(now)
-		if p.pathSwitch != nil {
+		if leavesRelay {
 			p.member.ReportIfIdle(now)
 		}
 	}

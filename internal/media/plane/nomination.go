@@ -36,11 +36,8 @@ func (t Takeover) apply(part *partition) {
 		p.announce(true)
 		p.resumeHandshake()
 	}
-	for m := range part.media.Members() {
-		if p := part.peers[m.ID()]; !p.inDoubt {
-			p.adopt() //mutant:nominate
-		}
-	}
+	part.lineUp()
+	nominateNext{}.apply(part)
 }
 
 // RenewAll ends the wait for a resume after an outage. The client is reached in its media instead, and every slot gets a fresh SSRC.
@@ -60,6 +57,7 @@ func (renewAll) apply(p *peer) {
 // adopt takes the peer's agent from the standby, if it has one there, and nominates.
 func (p *peer) adopt() {
 	part := p.partition
+	p.linedUp = false
 	if p.agent != nil || p.handle.Reached() || part.cut {
 		return
 	}
@@ -68,7 +66,7 @@ func (p *peer) adopt() {
 		return
 	}
 	nominations.Inc()
-	p.own()
+	p.own(p.rationProbes())
 	// An owner that is late may have stalled, and been replaced. It waits to hear from the client.
 	p.obeyAgent()
 	if p.path.Remote.IsValid() && part.now()-part.takeover.Claimed < StallTimeout { //mutant:late-takeover
@@ -80,7 +78,8 @@ func (p *peer) adopt() {
 	}
 }
 
-func (p *peer) own() {
+// own has the agent nominate. sparing leaves out the copy that guards against loss.
+func (p *peer) own(sparing bool) {
 	part := p.partition
 	var changedSSRCs []uint32
 	var hurried bool
@@ -89,20 +88,23 @@ func (p *peer) own() {
 		hurried = part.takeover.Proof != nil && p.member.IsLossyPublisher(part.now())
 	}
 	p.agent.Own(ice.Claim{
-		Epoch: part.Epoch, Proof: part.takeover.Proof, SSRCs: changedSSRCs, Hurried: hurried,
+		Epoch: part.Epoch, Proof: part.takeover.Proof, SSRCs: changedSSRCs, Hurried: hurried, Once: sparing,
 		Rank: p.rank, //mutant:nomination-rank
 	}, part.clock, p.sendSTUN)
 }
 
 // checkedAsControlling takes an authentic check from a client that wants to be controlled.
 func (p *peer) checkedAsControlling(m *ice.Message, path udp.Path) {
+	if p.linedUp {
+		p.adopt()
+	}
 	if p.agent == nil {
 		if p.inDoubt {
 			p.partition.plane.standby.checked(p.partition.loop, m, path)
 			return
 		}
 		p.agent = ice.NewAgent(rand.Uint64())
-		p.own()
+		p.own(false)
 	}
 	p.expected = p.partition.clock
 	p.agent.Checked(m, icePath(path), p.partition.clock, p.sendSTUN)
@@ -158,9 +160,9 @@ func (p *peer) obeyAgent() {
 	}
 }
 
-// repeatChecks gives the agents that await an answer their time.
+// repeatChecks gives the agents that await an answer their time, once everybody has had a first try.
 func (part *partition) repeatChecks() {
-	if part.clock < part.checksDue {
+	if part.clock < part.checksDue || len(part.unnominated) > 0 {
 		return
 	}
 	checking := part.checking
@@ -171,7 +173,7 @@ func (part *partition) repeatChecks() {
 			unanswered := !p.agent.Reached() && part.clock >= p.agent.Due()
 			p.agent.Tick(part.clock, p.sendSTUN) //mutant:repeat-nomination
 			if unanswered && p.member != nil && !part.cut {
-				p.member.RepeatKeyframeRequests()
+				p.member.RepeatFirstFlight()
 			}
 			p.obeyAgent()
 		}

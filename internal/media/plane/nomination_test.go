@@ -28,11 +28,13 @@ func fromAda(m *stun.Message) []udp.Datagram {
 }
 
 // adasCheck has the credentials of an epoch.
-func adasCheck(epoch uint64) []udp.Datagram {
-	ufrag := ada.ID.Ufrag(epoch)
+func adasCheck(epoch uint64) []udp.Datagram { return fromAda(checkOf(ada, epoch)) }
+
+func checkOf(t Transport, epoch uint64) *stun.Message {
+	ufrag := t.ID.Ufrag(epoch)
 	worker := ice.Credentials{Ufrag: ufrag, Password: ice.Passwords(testKeys{}, ufrag)[0]}
 	username := stun.NewUsername(ice.ControlledUfrag(worker, adasICE, ice.Suffix{Generation: uint32(epoch)}) + ":" + adasICE.Ufrag)
-	return fromAda(stun.MustBuild(stun.BindingRequest, stun.TransactionID, username, stun.NewShortTermIntegrity(worker.Password)))
+	return stun.MustBuild(stun.BindingRequest, stun.TransactionID, username, stun.NewShortTermIntegrity(worker.Password))
 }
 
 // take returns the last check that was sent since the last call, and how many checks and keyframe requests were.

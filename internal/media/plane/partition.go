@@ -68,6 +68,9 @@ type partition struct {
 	checking  []*peer
 	checksDue time.Duration
 	takeover  Takeover
+	// unnominated are the peers that wait for a takeover's first flight, and unprobed those that wait for its probes.
+	unnominated []*peer
+	unprobed    []heldProbes
 
 	departuresDue, checkpointDue, overdueDue, statsDue time.Duration
 	// checkpointOwed says that a regular checkpoint has yet to be made.
@@ -139,6 +142,7 @@ func (part *partition) tick() {
 		return
 	}
 	now := part.now()
+	part.releaseProbes()
 	part.shed(max(int(part.steps.Load()), part.plane.impairment.steps(part.clock)))
 	part.media.SetSwamped(part.swamped())
 	part.media.Service(now)
@@ -209,7 +213,7 @@ func (part *partition) commit(checkpoint *logpb.Checkpoint) {
 // due returns when the partition next needs a tick, unless something comes for it first.
 func (part *partition) due() time.Duration {
 	switch {
-	case len(part.pathSwitch) > 0, part.checkpointOwed && part.mayCheckpoint():
+	case len(part.pathSwitch) > 0, len(part.unprobed) > 0, part.checkpointOwed && part.mayCheckpoint():
 		return part.now()
 	case part.media.Quiet(part.now()):
 		return min(part.media.Due(), part.checkpointDue)

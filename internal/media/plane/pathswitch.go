@@ -26,10 +26,13 @@ type heldDatagram struct {
 
 func (p *peer) startPathSwitch() {
 	part := p.partition
+	part.Owner.Notify(Moved{p.handle})
+	if !p.relay.carried {
+		return
+	}
 	p.pathSwitch = &pathSwitch{until: part.now() + pathSwitchLimit}
 	part.pathSwitch = append(part.pathSwitch, p)
 	p.markRelay()
-	part.Owner.Notify(Moved{p.handle})
 }
 
 // queue is the way to the socket for all that a peer is sent.

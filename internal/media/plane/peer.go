@@ -47,6 +47,8 @@ type peer struct {
 	rank uint32
 	// inDoubt says that the client may know more of its streams than this owner does. It is sent nothing meanwhile.
 	inDoubt bool
+	// linedUp says that it waits for its turn to be nominated.
+	linedUp bool
 	// checking says that it is in its partition's list of that name.
 	checking bool
 
@@ -143,6 +145,7 @@ func (p *peer) send(datagram []byte) {
 		p.queue(p.path, datagram)
 	} else if relay := &p.partition.toPrevious; relay.link != nil && !p.keep(datagram) {
 		relay.add(p.id, datagram) //mutant:relay-to-clients
+		p.relay.carried = p.relay.carried || isDTLS(datagram) || forward.IsRTP(datagram)
 	}
 }
 

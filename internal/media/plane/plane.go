@@ -54,6 +54,7 @@ type Plane struct {
 	progress  progress
 	pace      pace
 	timers    timers
+	probes    probeSchedule
 
 	meter      meter
 	delay      delay

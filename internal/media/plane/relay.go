@@ -70,6 +70,8 @@ type relayState struct {
 	markersOut               int
 	// An old owner sends to the client again once it has heard from it.
 	heardAfter time.Duration
+	// carried says that a successor has sent the client more than reports through it.
+	carried bool
 }
 
 // markRelay sends an empty datagram, which the old owner sends back behind all that it has relayed of the client.
