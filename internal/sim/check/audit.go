@@ -16,33 +16,29 @@ import (
 // stopped, a log that gives the room's whole state is taken for the final one.
 // Its claims must be dated by this host's wall clock. A log with no claim says that the store has no such room.
 func (r *Room) Audit(log *logpb.Log, now time.Duration) error {
+	// A large room's log takes tens of milliseconds to decode, and its people's loops wait for the lock.
+	final := r.run.stopped() && (log.GetFirst() <= 1 || len(log.GetSnapshot()) > 0)
+	read, err := decode(log, final)
+	if err != nil {
+		return fmt.Errorf("the log of %s: %w", r.plan.Name, err)
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	events := make([]*signalpb.Event, len(log.GetRecords()))
-	for i, record := range log.GetRecords() {
-		var err error
-		if events[i], err = room.EventOf(log.GetFirst()+uint64(i), record); err != nil {
-			return fmt.Errorf("the log of %s: %w", r.plan.Name, err)
-		}
-		if moved := events[i].GetMoved(); moved.GetStarted() || events[i].GetPosition() == 1 {
+	for _, e := range read.events {
+		if moved := e.GetMoved(); moved.GetStarted() || e.GetPosition() == 1 {
 			r.began(moved.GetEpoch(), now)
 		}
 	}
-	final := r.run.stopped() && !r.audited && (log.GetFirst() <= 1 || len(log.GetSnapshot()) > 0)
-	var state *room.State
+	final = final && !r.audited
 	if final || len(log.GetSnapshot()) > 0 {
-		var err error
-		if state, err = replica.Load(log); err != nil {
-			return fmt.Errorf("the log of %s: %w", r.plan.Name, err)
-		}
-		r.began(uint64(state.MeetingID()), now)
+		r.began(uint64(read.state.MeetingID()), now)
 	}
 	m := r.meetingOf(firstEpoch(log))
 	for i, record := range log.GetRecords() {
 		if claim := record.GetClaim(); claim != nil {
 			m = r.meetingOf(claim.GetEpoch())
 		}
-		m.show(log.GetFirst()+uint64(i), events[i], digestOf(events[i]), nil, now)
+		m.show(log.GetFirst()+uint64(i), read.events[i], read.digests[i], nil, now)
 		r.claimed(record.GetClaim())
 	}
 	r.claimed(log.GetClaim())
@@ -51,9 +47,31 @@ func (r *Room) Audit(log *logpb.Log, now time.Duration) error {
 		if log.GetClaim() == nil {
 			m = r.meetings[len(r.meetings)-1]
 		}
-		m.auditState(state, now)
+		m.auditState(read.state, now)
 	}
 	return nil
+}
+
+// decoded is a part of a log, with an event and a digest for each record.
+type decoded struct {
+	events  []*signalpb.Event
+	digests []uint64
+	// state is nil unless the log has a snapshot, or is whole.
+	state *room.State
+}
+
+func decode(log *logpb.Log, whole bool) (d decoded, err error) {
+	for i, record := range log.GetRecords() {
+		e, err := room.EventOf(log.GetFirst()+uint64(i), record)
+		if err != nil {
+			return d, err
+		}
+		d.events, d.digests = append(d.events, e), append(d.digests, digestOf(e))
+	}
+	if whole || len(log.GetSnapshot()) > 0 {
+		d.state, err = replica.Load(log)
+	}
+	return d, err
 }
 
 // firstEpoch returns the epoch in force before a part of a log.
