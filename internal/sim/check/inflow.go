@@ -34,6 +34,10 @@ type inflow struct {
 	layers   [4]*[memory]assembly
 	// far has the packets that do not fit an assembly's bits.
 	far map[farPacket]struct{}
+	// overtaken has those that came only when a newer frame had their assembly.
+	overtaken map[farPacket]struct{}
+	// previous is the one that the same track last had in this slot, while its stragglers may come.
+	previous *inflow
 
 	started bool // A frame has come in this span of due.
 	usual   int  // How many packets a delta frame last had.
@@ -46,7 +50,12 @@ type assembly struct {
 	packets, total uint16
 	parts          uint64 // Bit n stands for a packet that starts in the n-th leastPacket bytes.
 	state          state
+	// In earlier, bit n says that something came of the frame that had this place n+1 turns of the ring ago.
+	earlier uint8
 }
+
+// turnsKept is how many bits earlier has. They cover keptForStragglers.
+const turnsKept = 8
 
 type state uint8
 
@@ -93,31 +102,47 @@ func (in *inflow) dueAt(t time.Duration) bool {
 	return slices.ContainsFunc(in.due, func(s Span) bool { return s.Contains(t) })
 }
 
-// take notes a packet, and returns its frame. That is nil unless the packet is known to be new.
-func (in *inflow) take(f *Frame, offset, size int) *assembly {
+// take notes a packet, and reports whether it is known to be new. If so it returns its frame, unless a newer one has taken its place.
+func (in *inflow) take(f *Frame, offset, size int) (_ *assembly, fresh bool) {
 	if in.layers[f.Layer] == nil {
 		in.layers[f.Layer] = new([memory]assembly)
 	}
 	a := &in.layers[f.Layer][f.Number%memory]
 	if a.number > f.Number {
-		return nil
+		return nil, in.takeOvertaken(a, farPacket{f.Number, f.Layer, offset / leastPacket})
 	}
 	if a.number != f.Number {
-		*a = assembly{number: f.Number, missing: int32(f.Size), total: uint16((f.Size + size/2) / size)}
+		earlier := a.earlier << 1
+		if a.total > 0 {
+			earlier |= 1
+		}
+		earlier <<= max((f.Number-a.number)/memory, 1) - 1
+		*a = assembly{number: f.Number, missing: int32(f.Size), total: uint16((f.Size + size/2) / size), earlier: earlier}
 		if f.Key || !f.Video {
 			a.state = standalone
 		}
 	}
 	if !in.mark(a, f.Layer, offset/leastPacket) {
-		return nil
+		return nil, false
 	}
-	return a
+	return a, true
+}
+
+// takeOvertaken notes a packet whose place a newer frame has. It is known to be new only if nothing of its frame had come before that.
+// Somebody who turns from a jammed path to another gets such packets, when the jam ends.
+func (in *inflow) takeOvertaken(newer *assembly, packet farPacket) (fresh bool) {
+	turns := (newer.number - packet.number) / memory
+	if _, again := in.overtaken[packet]; again || turns > turnsKept || newer.earlier&(1<<(turns-1)) != 0 {
+		return false
+	}
+	put(&in.overtaken, packet, struct{}{})
+	return true
 }
 
 // add takes a packet. It reports whether the packet is new and counts, and whether it
 // made a frame usable that is newer than any before.
 func (in *inflow) add(v *viewer, f *Frame, offset, size int, now time.Duration) (distinct, progress bool) {
-	a := in.take(f, offset, size)
+	a, _ := in.take(f, offset, size)
 	if a == nil {
 		return false, false
 	}

@@ -92,6 +92,20 @@ func TestABystandersGapIsNamedAndPlaced(t *testing.T) {
 	}
 }
 
+func TestOnlySomebodyWhoWaitedForAFrameHasThatPhase(t *testing.T) {
+	for capturing, want := range map[bool]uint64{true: 1, false: 0} {
+		s := newStage(t)
+		s.source.Capture(capturing, s.now)
+		s.crash("w2", 100*ms)
+		s.now += 3 * time.Second
+		s.source.Capture(true, s.now)
+		s.play(time.Second)
+		if got := s.report().Faults[0].Phases.Frame; got.Count != want {
+			t.Errorf("with the camera on %v, the time until a frame is %+v", capturing, got)
+		}
+	}
+}
+
 func TestSlowAndRefusedRequestsArePlacedInTime(t *testing.T) {
 	s := newStage(t)
 	s.play(time.Second)

@@ -1,18 +1,40 @@
 package check
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // keptForStragglers is how long a source's last frames are remembered. Later than that, a late packet cannot be told from a replay.
 const keptForStragglers = 30 * time.Second
 
-// takeLate reports whether a packet that comes after its source's time is merely late. It is not if it was captured after that time, or has come before.
-func (p *Participant) takeLate(in *inflow, frame *Frame, offset, size int, now time.Duration) bool {
-	if frame.Captured > in.allowed || now-in.allowed > keptForStragglers || in.take(frame, offset, size) == nil {
-		return false
+// takeLate takes a packet that comes after its source's time, and says why that is not merely late, or is empty. The inflow may be nil.
+func (p *Participant) takeLate(in *inflow, frame *Frame, offset, size int, now time.Duration) (wrong string) {
+	switch {
+	case in == nil || now-in.allowed > keptForStragglers:
+		return fmt.Sprintf("nor in the last %v", keptForStragglers)
+	case frame.Captured > in.allowed:
+		return "nor when it was captured"
+	}
+	for record := in; record != nil; record = record.previous {
+		if _, fresh := record.take(frame, offset, size); !fresh {
+			return "and that frame had come before"
+		}
 	}
 	wait := Span{in.allowed + frame.Sent - frame.Captured, now}
 	p.stragglers = append(p.stragglers, gap{Span: wait, length: wait.length(), slot: in.slot, track: in.track, straggler: true})
-	return true
+	return ""
+}
+
+// follow links an inflow to the last of the same track, which may be nil, and lets go of those that are too old.
+func (in *inflow) follow(previous *inflow, now time.Duration) {
+	in.previous = previous
+	for ; in.previous != nil; in = in.previous {
+		if now-in.previous.allowed > keptForStragglers {
+			in.previous = nil
+			return
+		}
+	}
 }
 
 // judgeStragglers counts each packet that is late by more than the machines took. No fault excuses one.

@@ -12,7 +12,7 @@ type Phases struct {
 	Answer Distribution `json:"ice_answer"`
 	// Packet is the new owner's first authentic SRTP or SRTCP, in rooms that began without media.
 	Packet Distribution `json:"first_packet"`
-	// Frame is the first usable frame from the new owner.
+	// Frame is the first usable frame from the new owner, for those to whom any was due.
 	Frame Distribution `json:"first_frame"`
 }
 
@@ -31,6 +31,15 @@ func (s *PhaseSummary) add(fault, claimed time.Duration, steps handoff) {
 			h.Add(at - fault)
 		}
 	}
+}
+
+// awaitedMedia reports whether some stream was due to a participant in a span, but for a second at most.
+func (p *Participant) awaitedMedia(s Span) bool {
+	var waits []Span
+	for _, g := range within(p.gaps.all, s) {
+		waits = append(waits, g.Span)
+	}
+	return s.length()-s.overlap(union(waits)...) <= time.Second
 }
 
 func (s *PhaseSummary) merge(other *PhaseSummary) {
