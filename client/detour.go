@@ -27,14 +27,11 @@ func (i *ice) detours(now time.Duration) (addresses []netip.AddrPort) {
 	if hasRelay || !ownNetworkWorks || !lost {
 		return addresses
 	}
-	if t.cipher == nil && !t.standby.wantedForDetour {
-		t.standby.wantedForDetour = true
-		t.standby.restart(now)
+	if t.cipher == nil && !t.standbys.wantedForDetour {
+		t.standbys.wantedForDetour = true
+		t.standbys.restart(now)
 	}
-	if !t.standby.paired {
-		return addresses
-	}
-	for _, to := range t.standby.candidates {
+	for _, to := range t.standbys.firstPaired() {
 		if to != i.selected && !i.direct(to) {
 			addresses = append(addresses, to)
 		}

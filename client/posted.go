@@ -14,10 +14,14 @@ func (t *transport) followPosted(payload []byte, now time.Duration) {
 	if proto.Unmarshal(payload, &m) != nil || m.GetRoute() == nil || m.Epoch < t.ice.epoch {
 		return
 	}
-	if t.c.signal.served() && m.Epoch <= t.c.session.Epoch {
-		return // It may be older than the last route that came by signalling.
-	}
 	route := m.GetRoute()
+	if t.c.signal.served() && m.Epoch <= t.c.session.Epoch {
+		// It may be older than the last route that came by signalling. But its standbys are only a hint, and a frozen gateway passes for a good one for seconds.
+		if route.IceUfrag == t.ice.ufrag && !isRelayed(route) {
+			t.standbys.follow(route, now)
+		}
+		return
+	}
 	t.follow(m.Epoch, route, len(route.Succession) == 0, now)
 	if route.Confirm {
 		t.ice.unconfirmed = route.Ssrcs

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pion/rtcp"
 	"github.com/pion/stun/v4"
+	"google.golang.org/protobuf/proto"
 
 	wire "github.com/lanternwork/lantern/internal/media/ice"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -30,7 +32,7 @@ func (r *rig) nameStandby(epoch uint64) {
 // checkFrom reports whether the client answers an authentic check.
 func (r *rig) checkFrom(from netip.AddrPort, attributes ...stun.Setter) bool {
 	var password string
-	r.step(func(time.Duration) { password = r.transport.standby.password })
+	r.step(func(time.Duration) { password = r.transport.standbys.password })
 	check := stun.MustBuild(slices.Concat([]stun.Setter{stun.BindingRequest, stun.TransactionID}, attributes, []stun.Setter{stun.NewShortTermIntegrity(password)})...)
 	r.receiver(check.Raw, from)
 	return len(r.takeDatagrams(func(d []byte) bool { return stun.IsMessage(d) && d[0] == 1 })) > 0
@@ -98,7 +100,7 @@ func TestANominationTellsOfSlotsWithNewSSRCs(t *testing.T) {
 		r.nameStandby(1)
 		ssrcs := stun.RawAttribute{Type: wire.AttrSSRCs, Value: binary.BigEndian.AppendUint32(nil, ssrcsChanged)}
 		var password string
-		r.step(func(time.Duration) { password = r.transport.standby.password })
+		r.step(func(time.Duration) { password = r.transport.standbys.password })
 		r.receiver(stun.MustBuild(
 			stun.BindingRequest, stun.TransactionID, stun.RawAttribute{Type: wire.AttrEpoch, Value: binary.BigEndian.AppendUint64(nil, 2)},
 			stun.RawAttribute{Type: wire.AttrSuccession, Value: []byte("proof")}, ssrcs, stun.NewShortTermIntegrity(password),
@@ -156,4 +158,89 @@ func TestANewSocketChecksTheStandbyAgain(t *testing.T) {
 			r.t.Error("the standby knows only the old socket")
 		}
 	})
+}
+
+// routeWith returns the route of an epoch's owner, with the workers of two other epochs as its standbys. 0 stands for none.
+func routeWith(epoch, first, second uint64) *signalpb.Route {
+	route := routeOf(epoch)
+	route.Standby, route.StandbyAddresses = first, routeOf(first).Addresses
+	route.SecondStandby, route.SecondStandbyAddresses = second, routeOf(second).Addresses
+	return route
+}
+
+// checked returns the workers, of those of some epochs, that the client checks within the time that it may take.
+func (r *rig) checked(epochs ...uint64) []uint64 {
+	time.Sleep(standbyRetry)
+	sent := r.takeDatagrams(stun.IsMessage)
+	return slices.DeleteFunc(epochs, func(epoch uint64) bool {
+		return !slices.ContainsFunc(sent, func(d sentDatagram) bool { return d.to == workerOf(epoch) })
+	})
+}
+
+func (r *rig) nameBothStandbys() {
+	r.say(&signalpb.ServerMessage{Epoch: 1, Kind: &signalpb.ServerMessage_Route{Route: routeWith(1, 2, 3)}})
+	if checked := r.checked(2, 3); len(checked) != 2 || !r.checkFrom(workerOf(2)) || !r.checkFrom(workerOf(3)) {
+		r.t.Fatalf("the standbys %v were checked, or one was not answered", checked)
+	}
+}
+
+// Bug 4151.
+func TestTwoTakeoversInARowNeedNoRoute(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.nameBothStandbys()
+		r.nominate(2, workerOf(2))
+		r.wantSendingTo(2)
+		r.nominate(3, workerOf(3))
+		r.wantSendingTo(3)
+	})
+}
+
+func TestTheSecondStandbyKeepsItsPairUnderTheNextOwner(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.nameBothStandbys()
+		r.nominate(2, workerOf(2))
+		r.takeDatagrams(stun.IsMessage)
+		r.say(&signalpb.ServerMessage{Epoch: 2, Kind: &signalpb.ServerMessage_Route{Route: routeWith(2, 3, 4)}})
+		if checked := r.checked(3, 4); !slices.Equal(checked, []uint64{4}) {
+			r.t.Errorf("the standbys %v were checked, and only 4 is new", checked)
+		}
+	})
+}
+
+// Bug 4601.
+func TestAStandbyThatIsPostedPastAFrozenGatewayIsChecked(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.nameBothStandbys()
+		posted := must(proto.Marshal(&signalpb.ServerMessage{Epoch: 1, Kind: &signalpb.ServerMessage_Route{Route: routeWith(1, 4, 2)}}))
+		r.step(func(now time.Duration) { r.transport.followPosted(posted, now) })
+		if checked := r.checked(2, 3, 4); !slices.Equal(checked, []uint64{4}) {
+			r.t.Errorf("the standbys %v were checked, and 4 is new", checked)
+		}
+	})
+}
+
+// Bug 4600.
+func TestAClientThatMissedATakeoverLeavesASilentGatewayAtOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		nominated bool
+		pings     int
+	}{"it was not moved": {false, 1}, "it was moved": {true, 0}} {
+		t.Run(name, func(t *testing.T) {
+			inCall(t, func(r *rig) {
+				r.nameBothStandbys()
+				r.sendRTCP(&rtcp.ReceiverReport{SSRC: audioSSRC})
+				r.step(func(time.Duration) { r.transport.ice.checkAt = 0 })
+				if c.nominated {
+					r.nominate(2, workerOf(2))
+				}
+				first, before := r.conn(), r.tally()
+				r.set(true, 0)
+				r.checkFrom(workerOf(3), stun.RawAttribute{Type: wire.AttrTakenOver, Value: binary.BigEndian.AppendUint64(nil, 2)})
+				time.Sleep(silence + 20*time.Millisecond)
+				if left, pings := r.conn() != first, r.tally().pings-before.pings; left == c.nominated || pings != c.pings {
+					t.Errorf("it sent %d pings; it left its gateway: %v", pings, left)
+				}
+			})
+		})
+	}
 }

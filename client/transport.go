@@ -73,7 +73,7 @@ type transport struct {
 	failed []netip.AddrPort
 
 	ice          ice
-	standby      standby
+	standbys     standbys
 	fallback     fallback
 	receiver     receiver
 	nextSSRC     uint32
@@ -86,7 +86,7 @@ type transport struct {
 func (c *Client) newTransport(overTCP bool) *transport {
 	// SSRCs count up from here, so that no two streams under these keys share one.
 	t := &transport{c: c, overTCP: overTCP, made: clock(), nextSSRC: 1<<30 + rand.Uint32N(1<<31)}
-	t.ice.t, t.standby.t, t.receiver.t, t.receiver.ssrc = t, t, t, t.newSSRC()
+	t.ice.t, t.standbys.t, t.receiver.t, t.receiver.ssrc = t, t, t, t.newSSRC()
 	certificate, fingerprint, err := newCertificate()
 	if err != nil {
 		t.fail(err)
@@ -167,7 +167,7 @@ func (t *transport) rebind() error {
 	}
 	_ = t.socket.Close()
 	t.socket, t.failed = socket, nil
-	t.standby.restart(clock())
+	t.standbys.restart(clock())
 	if t.cipher != nil {
 		t.traceKeys()
 	}
@@ -197,7 +197,7 @@ func (t *transport) follow(epoch uint64, route *signalpb.Route, seamless bool, n
 		return
 	case route.IceUfrag == t.ice.ufrag:
 		t.session(epoch, seamless, now)
-	case epoch == t.standby.nominated:
+	case epoch == t.standbys.nominated:
 		t.ice.setCredentials(route)
 	default:
 		t.restart(epoch, route, seamless, now)
@@ -205,7 +205,7 @@ func (t *transport) follow(epoch uint64, route *signalpb.Route, seamless bool, n
 	if epoch >= t.ice.epoch {
 		t.ice.epoch = epoch
 		if !relayed {
-			t.standby.follow(route, now)
+			t.standbys.follow(route, now)
 		}
 	}
 	if route.Probed {
@@ -222,7 +222,7 @@ func (t *transport) follow(epoch uint64, route *signalpb.Route, seamless bool, n
 
 // restart turns to a new owner that has not nominated this client.
 func (t *transport) restart(epoch uint64, route *signalpb.Route, seamless bool, now time.Duration) {
-	expected := t.standby.took(route)
+	expected := t.standbys.took(route)
 	t.leave(epoch, route.Succession, seamless, now)
 	if t.orphaned && !seamless && !expected {
 		// The old owner may still be running, so stop listening where it sends. With
@@ -306,7 +306,7 @@ func (t *transport) begin() {
 func (t *transport) keyed(keys Keys) (early [][]byte) {
 	t.cipher = &cipher{keys: keys}
 	t.traceKeys()
-	t.standby.restart(clock())
+	t.standbys.restart(clock())
 	t.ice.check(clock()) // After a long handshake, the worker waits for a sign that the client has not given it up.
 	t.c.setMedia(nil)
 	for _, track := range t.c.tracks {
@@ -381,7 +381,7 @@ func (t *transport) receiveSTUN(d []byte, from netip.AddrPort, now time.Duration
 	if m.Decode() != nil {
 		return false
 	}
-	return m.Type == stun.BindingSuccess && t.ice.receive(m, from, now) || m.Type == stun.BindingRequest && t.standby.receive(m, from, now)
+	return m.Type == stun.BindingSuccess && t.ice.receive(m, from, now) || m.Type == stun.BindingRequest && t.standbys.receive(m, from, now)
 }
 
 func (t *transport) tick(now time.Duration) {
@@ -389,7 +389,7 @@ func (t *transport) tick(now time.Duration) {
 		t.request(now)
 	}
 	t.ice.tick(now)
-	t.standby.tick(now)
+	t.standbys.tick(now)
 	t.notice.tick(t, now)
 	t.receiver.tick(now)
 	t.fallback.tick(t, now)

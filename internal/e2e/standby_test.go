@@ -45,7 +45,7 @@ func (c *call) standsBy(people ...*person) {
 		c.await(func() error {
 			p.wire.mu.Lock()
 			defer p.wire.mu.Unlock()
-			if !p.wire.paired {
+			if !slices.Contains(p.wire.paired, p.wire.route.GetStandby()) {
 				return fmt.Errorf("%s has no pair to a standby", p.name)
 			}
 			return nil

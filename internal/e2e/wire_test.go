@@ -45,9 +45,9 @@ type wire struct {
 	// senders has the source of each datagram that has reached any socket.
 	senders []string
 	routes  [][]uint32 // The SSRCs of each.
-	// route is the newest, and paired says that its standby has sent a check.
+	// route is the newest, and paired has the numbers of those of its standbys that have sent a check.
 	route  *signalpb.Route
-	paired bool
+	paired []uint64
 	// forgotten is an address from which nothing gets in, until the client sends there.
 	forgotten string
 }
@@ -74,7 +74,13 @@ func (w *wire) listen(receive client.Receiver) (_ client.Socket, err error) {
 		kept, sender := datagram(slices.Clone(d)), netip.AddrPortFrom(from.Addr().Unmap(), from.Port()).String()
 		w.mu.Lock()
 		s.received, w.senders = append(s.received, kept), append(w.senders, sender)
-		w.paired = w.paired || kept.isCheck() && slices.Contains(w.route.GetStandbyAddresses(), sender)
+		switch {
+		case !kept.isCheck():
+		case slices.Contains(w.route.GetStandbyAddresses(), sender):
+			w.paired = append(w.paired, w.route.Standby)
+		case slices.Contains(w.route.GetSecondStandbyAddresses(), sender):
+			w.paired = append(w.paired, w.route.SecondStandby)
+		}
 		in, left := w.in, s.left || sender == w.forgotten
 		w.mu.Unlock()
 		if !left {
@@ -140,7 +146,7 @@ func (w *wire) addRoute(route *signalpb.Route) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if route != nil {
-		w.paired = w.paired && route.Standby == w.route.GetStandby()
+		w.paired = slices.DeleteFunc(w.paired, func(n uint64) bool { return n != route.Standby && n != route.SecondStandby })
 		w.route, w.routes = route, append(w.routes, route.Ssrcs)
 	}
 }

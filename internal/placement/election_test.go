@@ -68,7 +68,7 @@ func TestANewLeaderGivesClientsTimeToPairWithARecentStandby(t *testing.T) {
 	f.populate(3, 10)
 	f.kill(f.members[0])
 	f.emptied(f.members[0])
-	f.run(2 * settleTime)
+	f.run(settleTime / 2)
 	taken := f.moves[0].Room
 	f.elect()
 	f.GatewaySilentSince(f.time.Add(-time.Second))

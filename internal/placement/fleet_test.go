@@ -43,8 +43,11 @@ type fleet struct {
 	// standbys is what the placer has announced, in standbyChanges changes.
 	standbys       map[string]standby
 	standbyChanges int
-	sizes          map[string]int
-	firstOwners    map[string]*logpb.Worker
+	// seconds has the second standbys, and stored all as a leader would have committed it.
+	seconds     map[string]standby
+	stored      map[string]roomlog.Standbys
+	sizes       map[string]int
+	firstOwners map[string]*logpb.Worker
 	// shards lists every shard's fleet, this one included. They have the same members, in the same order.
 	shards []*fleet
 
@@ -116,6 +119,7 @@ func (m *member) cutOff(cut bool) { m.unheard = [3]bool{cut, cut, cut} }
 
 func newFleet(t testing.TB, size int) *fleet {
 	f := &fleet{TB: t, time: time.Unix(1e9, 0), owners: map[string]*member{}, standbys: map[string]standby{}, sizes: map[string]int{}, costs: map[string]float32{}, firstOwners: map[string]*logpb.Worker{}}
+	f.seconds, f.stored = map[string]standby{}, map[string]roomlog.Standbys{}
 	f.shards, f.gateways, f.eachTick = []*fleet{f}, 2, func() {}
 	f.Placer = New(f.time, roomlog.NewTable(), 0)
 	for i := range f.observers {
@@ -266,9 +270,27 @@ func (f *fleet) tick() {
 
 func (f *fleet) noteStandbys() {
 	for _, s := range f.NewStandbys(func(string) bool { return false }) {
-		delete(f.standbys, s.Room)
-		if s.Worker != nil {
-			f.standbys[s.Room] = standby{f.members[s.Worker.GetId()-1], f.time}
+		before := []standby{f.standbys[s.Room], f.seconds[s.Room]}
+		note := func(place map[string]standby, w *logpb.Worker) {
+			delete(place, s.Room)
+			if w == nil {
+				return
+			}
+			named := standby{f.members[w.GetId()-1], f.time}
+			// Clients keep their pairs with one that only changes places.
+			if i := slices.IndexFunc(before, func(s standby) bool { return s.member == named.member }); i >= 0 {
+				named = before[i]
+			}
+			place[s.Room] = named
+		}
+		note(f.standbys, s.First)
+		note(f.seconds, s.Second)
+		delete(f.stored, s.Room)
+		if s.First != nil {
+			details := &logpb.StandbyDetails{Second: s.Second, ChangedUs: f.time.UnixMicro(), FirstIsNew: s.FirstIsNew}
+			f.stored[s.Room] = roomlog.Standbys{Standby: s.First, StandbyDetails: details}
+		}
+		if slices.ContainsFunc([]standby{f.standbys[s.Room], f.seconds[s.Room]}, func(s standby) bool { return s.member != nil && !slices.Contains(before, s) }) {
 			f.standbyChanges++
 		}
 	}

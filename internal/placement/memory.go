@@ -62,8 +62,4 @@ func (p *Placer) recallMove(r *room, claim *logpb.Claim) {
 	if r.takenOver && !r.Ended {
 		p.stormAt = spell.Later(p.stormAt, r.claimed)
 	}
-	// The store keeps no time for a standby that replaced none. Its people may have yet to hear of one that may be recent.
-	if p.now.Sub(spell.Later(r.claimed, r.formerSince)) < GatewayLeftWithin {
-		r.standbySince = p.now
-	}
 }

@@ -37,8 +37,8 @@ func (f *fleet) electAfter(outage time.Duration) {
 	commit(f.time, func() {
 		batch.Header.Upgrade()
 		batch.Header.Draining, batch.Header.Reserve = f.Drained(), f.Reserve(batch.Header.Time)
-		for name, standby := range f.standbys {
-			batch.SetStandby(name, standby.hello.GetWorker())
+		for name, standbys := range f.stored {
+			batch.SetStandbys(name, standbys)
 		}
 	})
 	f.Placer = New(f.time, table, outage)

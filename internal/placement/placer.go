@@ -110,8 +110,9 @@ type Placer struct {
 	// standbyPace bounds the changes of standbys, and newStandbys has those that nobody has been told of.
 	standbyPace pace
 	newStandbys []*room
-	// nextOwner, nextSample and nextOpening are positions among the workers, which take turns.
-	nextOwner, nextSample, nextOpening int
+	unavoidable unavoidable
+	// These are positions among the workers, which take turns.
+	nextOwner, nextSample, nextSecond, nextOpening int
 	// searches counts this step's passes over the workers, for work that can wait.
 	searches int
 	// preparedAt is when a suspect's rooms were last preloaded.
@@ -146,17 +147,12 @@ func New(now time.Time, table *roomlog.Table, outage time.Duration) *Placer {
 	p.reserve = recallReserve(now, header)
 	onOwnClock := func(us int64) time.Time { return now.Add(time.Duration(us-header.Time) * time.Microsecond) }
 	for stored := range table.Rooms() {
-		r := &room{name: stored.Name, Traits: stored.Traits, standbyOfLog: stored.Ended, claimed: onOwnClock(stored.Claim.GetTimeUs())}
+		r := &room{name: stored.Name, Traits: stored.Traits, claimed: onOwnClock(stored.Claim.GetTimeUs())}
 		p.rooms[r.name] = r
 		p.recall(r, stored.Claim)
 		owner := p.worker(stored.Claim.GetOwner().GetId())
 		owner.Identity = stored.Claim.GetOwner()
-		if stored.Standby != nil {
-			r.standby = p.worker(stored.Standby.GetId())
-		}
-		if since := onOwnClock(stored.Former.Since); stored.Former.Worker != 0 && now.Sub(since) <= pairsLinger {
-			r.former, r.formerSince = p.worker(stored.Former.Worker), since //mutant:recall-former
-		}
+		p.recallStandbys(r, stored, onOwnClock)
 		p.assign(r, owner)
 	}
 	for stored := range table.Rooms() { // The worker that a room has left may be known only by a later room.
@@ -361,10 +357,8 @@ func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) 
 	if r.takenOver {
 		to.noteTakeover(p.now)
 	}
-	if to == r.standby {
-		p.setStandby(r, nil)
-	}
 	p.assign(r, to)
+	p.passOnStandbys(r)
 	if beginsAnew, handedOver := r.Ended && r.released, !r.Ended && cause == logpb.Claim_CAUSE_DRAINED; beginsAnew || handedOver {
 		p.standByMeeting(r) //mutant:standby-with-claim
 	} else if r.Ended {

@@ -56,14 +56,7 @@ type room struct {
 	takenOver bool
 	// preloaded is the successor that was asked to load the room when its owner became a suspect.
 	preloaded *worker
-	// standby was chosen at standbySince.
-	standby      *worker
-	standbySince time.Time
-	// standbyOfLog says that the standby was not chosen for a meeting that runs, or is about to.
-	standbyOfLog bool
-	// former is the last standby that another replaced, at formerSince.
-	former      *worker
-	formerSince time.Time
+	standbys
 	// next is where a planned move is about to take the room, and why is the reason.
 	next *worker
 	why  string

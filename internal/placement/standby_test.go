@@ -109,19 +109,23 @@ func TestStandbysHaveRoomForALostZone(t *testing.T) {
 func TestStandbysAreReplacedAfterATakeoverAndAtAPace(t *testing.T) {
 	f := laidOut(t, 4, 1, 4)
 	f.populate(600, 13)
-	before := maps.Clone(f.standbys)
+	firsts, seconds := maps.Clone(f.standbys), maps.Clone(f.seconds)
 	dead, owners := f.members[0], maps.Clone(f.owners)
 	f.kill(dead)
 	failedAt := f.time
 	f.run(4 * time.Second)
 	f.expectStandbys(1)
 	perTick := map[time.Time]int{}
-	for name, standby := range f.standbys {
-		if hit := owners[name] == dead || before[name].member == dead; hit == (standby == before[name]) {
-			t.Fatalf("%s had the standby %+v, and has %+v", name, before[name], standby)
-		} else {
+	for name, owner := range owners {
+		before, now := []standby{firsts[name], seconds[name]}, []standby{f.standbys[name], f.seconds[name]}
+		named := slices.DeleteFunc(slices.Clone(now), func(s standby) bool { return slices.Contains(before, s) })
+		hit := owner == dead || before[0].member == dead || before[1].member == dead
+		if hit && len(named) != 1 || !hit && !slices.Equal(before, now) {
+			t.Fatalf("%s had the standbys %+v, and has %+v", name, before, now)
+		}
+		for _, standby := range named {
 			perTick[standby.since]++
-			if hit && (standby.since.Sub(failedAt) < settleTime || perTick[standby.since] > 9) {
+			if standby.since.Sub(failedAt) < settleTime || perTick[standby.since] > 9 {
 				t.Fatalf("%d standbys were named %v after the crash", perTick[standby.since], standby.since.Sub(failedAt))
 			}
 		}

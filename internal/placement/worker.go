@@ -8,6 +8,7 @@ import (
 	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/spell"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 type worker struct {
@@ -56,6 +57,8 @@ type worker struct {
 	shares map[*worker]need
 	// flawsAsStandby is what ownFlaws was at the last step.
 	flawsAsStandby int
+	// named is how an earlier leader named it as a standby, or nil.
+	named *logpb.Worker
 	// heavy holds while the worker should shed rooms, and full while it is at fullLoad and sheds none.
 	heavy, full spell.Spell
 	// refuses is whether it was last told to refuse joins.

@@ -36,7 +36,7 @@ const (
 	opClaim    = 2 // claim
 	opSnapshot = 3 // newest claim, position, keep-from, state
 	opDelete   = 4
-	opStandby  = 7 // worker, or nothing
+	opStandby  = 7 // worker and any second standby, or nothing
 
 	// opChunked, added to opRecords or opSnapshot, replaces the last string with its start and end in the chunked write.
 	opChunked = 8

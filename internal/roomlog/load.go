@@ -290,6 +290,7 @@ func (l *loader) join() *Table {
 		maps.Copy(t.rooms, p.rooms)
 		t.owners.addAll(p.owners)
 		t.standbys.addAll(p.standbys)
+		t.seconds.addAll(p.seconds)
 	}
 	return t
 }

@@ -72,7 +72,7 @@ type sealedBatch struct {
 // head is a room as the pending batch leaves it. Its claim is nil if there is no such room.
 type head struct {
 	claim            *logpb.Claim
-	standby          *logpb.Worker
+	standbys         Standbys
 	epoch, owner     uint64
 	end              uint64
 	traits           Traits
@@ -317,8 +317,8 @@ func (d *PendingBatch) putSnapshot(room string, h head, position, keepFrom uint6
 	d.ops = state.appendTo(appendNumbers(d.ops, position, keepFrom))
 	h.snapshotPosition, h.snapshotSize = position, state.size()
 	d.heads[room] = h
-	if h.standby != nil {
-		d.putStandby(room, h)
+	if h.standbys.Standby != nil {
+		d.putStandbys(room, h)
 	}
 }
 
@@ -330,7 +330,7 @@ func (d *PendingBatch) op(kind uint64, room string, h head) {
 func (d *PendingBatch) head(name string) (h head) {
 	if r := d.table.rooms[name]; r != nil {
 		h = head{
-			claim: r.Claim, standby: r.Standby, epoch: r.epoch, owner: r.owner, end: r.End, traits: r.Traits,
+			claim: r.Claim, standbys: r.Standbys, epoch: r.epoch, owner: r.owner, end: r.End, traits: r.Traits,
 			snapshotPosition: r.snapshotPosition, snapshotSize: len(r.snapshot), recordsSize: len(r.records),
 		}
 	}

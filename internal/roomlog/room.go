@@ -18,7 +18,7 @@ const (
 // markEvery is how finely a room remembers which batches hold its records, in microseconds.
 const markEvery = 4_000_000
 
-// roomOverhead stands for a room's claim and standby, its entries in maps and what a leader keeps to place it.
+// roomOverhead stands for a room's claim and standbys, its entries in maps and what a leader keeps to place it.
 const roomOverhead = 1 << 10
 
 // Traits is what placement needs to know about a room.
@@ -45,10 +45,7 @@ type Room struct {
 	Name string
 	// Claim is the newest claim. It is shared, and never modified.
 	Claim *logpb.Claim
-	// Standby is the worker that is likely to own the room next, or nil. It is never modified either.
-	Standby *logpb.Worker
-	// Former is the last standby that another replaced.
-	Former FormerStandby
+	Standbys
 	// End is the last position.
 	End uint64
 	Traits

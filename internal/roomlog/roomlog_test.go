@@ -390,14 +390,14 @@ func (s *shard) act(random *rand.Rand, writers map[string]Writer) {
 		delete(writers, name)
 	case n == 2:
 		s.Expect(name, random.Uint32())
-		s.SetStandby(name, nil)
+		s.SetStandbys(name, Standbys{})
 	case n < 7:
 		position := h.snapshotPosition + random.Uint64N(h.end-h.snapshotPosition+1)
 		s.expect(s.Snapshot(w, position, fmt.Appendf(nil, "%*d", random.IntN(2)*random.IntN(300), position), random.Uint64N(h.end+2)), nil)
 	default:
 		s.expect(s.add(w, h.end+1, fmt.Sprint(random.Uint32()), ""), nil)
 		if n < 10 {
-			s.SetStandby(name, &logpb.Worker{Id: uint64(n)})
+			s.SetStandbys(name, Standbys{&logpb.Worker{Id: uint64(n)}, &logpb.StandbyDetails{Second: &logpb.Worker{Id: uint64(n - 5)}}})
 		}
 	}
 }
@@ -431,10 +431,13 @@ func (s *shard) checkReplay(random *rand.Rand) {
 		if got, want := replayed.StandbyRoomsOf(id), s.table.StandbyRoomsOf(id); !slices.Equal(got, want) {
 			s.Fatalf("worker %d stands by for %v, not %v", id, got, want)
 		}
+		if got, want := replayed.SecondRoomsOf(id), s.table.SecondRoomsOf(id); !slices.Equal(got, want) {
+			s.Fatalf("worker %d is the second standby of %v, not %v", id, got, want)
+		}
 	}
 	for want := range s.table.Rooms() {
 		got := replayed.Room(want.Name)
-		if got.Traits != want.Traits || !proto.Equal(got.Standby, want.Standby) || !proto.Equal(sent(s.T, got.Log(0, true)), sent(s.T, want.Log(0, true))) {
+		if got.Traits != want.Traits || got.IDs() != want.IDs() || !proto.Equal(sent(s.T, got.Log(0, true)), sent(s.T, want.Log(0, true))) {
 			s.Fatalf("replayed %+v, not %+v", got, want)
 		}
 	}

@@ -1,6 +1,7 @@
 package roomlog
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,52 +11,66 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// A room's standby is kept beside its log, so that a new leader need not choose again. It takes no
-// position. Like the claim it is repeated with each snapshot, since earlier batches may then be dropped.
+// A room's standbys are kept beside its log, so that a new leader need not choose again. They take no
+// position. Like the claim they are repeated with each snapshot, since earlier batches may then be dropped.
 
-// FormerStandby is a worker that a room's clients may still have pairs with. It is not stored, but
-// follows from the batches that a table has applied. That is enough, since it matters only for some seconds.
-type FormerStandby struct {
-	Worker uint64
-	// Since is the time of the batch that replaced it.
-	Since int64
+// Standbys are the workers that are likely to own a room next. They are shared, and never modified.
+type Standbys struct {
+	// Standby is the first, or nil.
+	Standby *logpb.Worker
+	// StandbyDetails has the second, and is nil unless there is a first.
+	StandbyDetails *logpb.StandbyDetails
 }
 
-// Standby returns a room's standby, or nil.
-func (d *PendingBatch) Standby(room string) *logpb.Worker { return d.head(room).standby }
+// IDs returns those of the first and the second, with 0 for none.
+func (s Standbys) IDs() [2]uint64 {
+	return [2]uint64{s.Standby.GetId(), s.StandbyDetails.GetSecond().GetId()}
+}
 
-// SetStandby replaces the standby of a room that exists. Nil leaves it with none.
-func (d *PendingBatch) SetStandby(room string, standby *logpb.Worker) {
+// Standbys returns a room's standbys.
+func (d *PendingBatch) Standbys(room string) Standbys { return d.head(room).standbys }
+
+// SetStandbys replaces the standbys of a room that exists.
+func (d *PendingBatch) SetStandbys(room string, standbys Standbys) {
 	h := d.head(room)
-	h.standby = standby
-	d.putStandby(room, h)
+	h.standbys = standbys
+	d.putStandbys(room, h)
 }
 
-func (d *PendingBatch) putStandby(room string, h head) {
+func (d *PendingBatch) putStandbys(room string, h head) {
 	d.op(opStandby, room, h)
-	d.ops = appendString(d.ops, encode(h.standby))
+	d.ops = appendString(d.ops, append(encode(h.standbys.Standby), encode(h.standbys.StandbyDetails)...))
 	d.heads[room] = h
 }
 
-// StandbyRoomsOf lists by name the rooms that a worker stands by for.
+// StandbyRoomsOf lists by name the rooms that have a worker as their first standby.
 func (t *Table) StandbyRoomsOf(worker uint64) []string { return t.standbys.sorted(worker) }
 
-func (t *Table) setStandby(room *Room, encoded []byte) error {
-	before := room.Standby.GetId()
-	t.standbys.remove(before, room.Name)
-	room.Standby = nil
+// SecondRoomsOf lists by name the rooms that have a worker as their second standby.
+func (t *Table) SecondRoomsOf(worker uint64) []string { return t.seconds.sorted(worker) }
+
+func (t *Table) setStandbys(room *Room, encoded []byte) error {
+	t.dropStandbys(room)
 	if len(encoded) == 0 {
 		return nil
 	}
-	room.Standby = &logpb.Worker{}
-	if err := proto.Unmarshal(encoded, room.Standby); err != nil {
+	first, details := &logpb.Worker{}, &logpb.StandbyDetails{}
+	ownFields := proto.UnmarshalOptions{DiscardUnknown: true}
+	if err := errors.Join(ownFields.Unmarshal(encoded, first), ownFields.Unmarshal(encoded, details)); err != nil {
 		return fmt.Errorf("%w: %w", errDamaged, err)
 	}
-	t.standbys.add(room.Standby.GetId(), room.Name)
-	if before != 0 && before != room.Standby.GetId() && before != room.owner {
-		room.Former = FormerStandby{before, t.header.Time}
+	room.Standbys = Standbys{first, details}
+	t.standbys.add(first.GetId(), room.Name)
+	if second := details.GetSecond(); second != nil {
+		t.seconds.add(second.GetId(), room.Name)
 	}
 	return nil
+}
+
+func (t *Table) dropStandbys(room *Room) {
+	t.standbys.remove(room.Standby.GetId(), room.Name)
+	t.seconds.remove(room.StandbyDetails.GetSecond().GetId(), room.Name)
+	room.Standbys = Standbys{}
 }
 
 // roomsByWorker has a set of rooms' names for each worker that has any.

@@ -18,11 +18,11 @@ import (
 
 // Table is the sum of the committed batches. It is not safe for concurrent use.
 type Table struct {
-	header           Header
-	rooms            map[string]*Room
-	owners, standbys roomsByWorker
-	changes          changeLog
-	saved            savedRooms
+	header                    Header
+	rooms                     map[string]*Room
+	owners, standbys, seconds roomsByWorker
+	changes                   changeLog
+	saved                     savedRooms
 	// size and memory are the sums over the rooms.
 	size, memory int
 	chunkedWrite chunkedWrite
@@ -32,7 +32,7 @@ type Table struct {
 
 // NewTable returns an empty table.
 func NewTable() *Table {
-	return &Table{rooms: map[string]*Room{}, owners: roomsByWorker{}, standbys: roomsByWorker{}, saved: savedRooms{pages: map[pageKey]page{}}}
+	return &Table{rooms: map[string]*Room{}, owners: roomsByWorker{}, standbys: roomsByWorker{}, seconds: roomsByWorker{}, saved: savedRooms{pages: map[pageKey]page{}}}
 }
 
 // Header returns the newest batch's header.
@@ -173,10 +173,10 @@ func (t *Table) apply(o *operation) (change *Change, err error) {
 	case opSnapshot:
 		err = t.applySnapshot(room, o)
 	case opStandby:
-		err = t.setStandby(room, o.payload)
+		err = t.setStandbys(room, o.payload)
 	case opDelete:
 		t.owners.remove(room.owner, room.Name)
-		t.standbys.remove(room.Standby.GetId(), room.Name)
+		t.dropStandbys(room)
 		delete(t.rooms, room.Name)
 		if o.copiedForward {
 			return nil, nil

@@ -18,9 +18,9 @@ type sentLogs struct {
 	assigns  []*clusterpb.Assign
 }
 
-func (r *Room) watchLogs() *sentLogs {
+func (r *Room) watchLogs(to ...*Worker) *sentLogs {
 	sent := &sentLogs{}
-	for _, sw := range r.w.Workers {
+	for _, sw := range to {
 		deliver := sw.shards.onMessage
 		sw.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
 			if m.GetPrepare().GetLog().GetRoom() == r.name {
@@ -61,7 +61,7 @@ func TestAStandbysCopyOutlastsSnapshotsAndLeaders(t *testing.T) {
 	schedule(t, ShortBlocks, func(w *World, r *Room) {
 		w.Store.trusting = true
 		w.Run(3 * second)
-		sent := r.watchLogs()
+		sent := r.watchLogs(w.Workers...)
 		for range 4 {
 			r.Visit()
 			w.Store.Depose(200 * ms)
@@ -105,7 +105,7 @@ func TestAStandbyThatHasLostItsCopyIsSentAnother(t *testing.T) {
 	schedule(t, ShortBlocks, func(w *World, r *Room) {
 		w.Store.trusting = true
 		w.Run(3 * second)
-		sent := r.watchLogs()
+		sent := r.watchLogs(r.Standby())
 		r.Standby().DropPreparations()
 		w.Run(7 * second)
 		r.crash()
@@ -137,7 +137,7 @@ func TestACopyFromAnotherLineageIsNotContinued(t *testing.T) {
 	schedule(t, ShortBlocks, func(w *World, r *Room) {
 		w.Store.trusting = true
 		w.Run(3 * second)
-		sent := r.watchLogs()
+		sent := r.watchLogs(w.Workers...)
 		w.Store.lineage++
 		w.Store.Depose(200 * ms)
 		w.Run(3 * second)
@@ -159,7 +159,7 @@ func failAfterCopy(t *testing.T, s step, change func(*Room)) {
 	for name, fault := range map[string]func(*Worker){"a kill": (*Worker).Kill, "a pause": func(sw *Worker) { sw.Pause(2 * second) }} {
 		t.Run(name, func(t *testing.T) {
 			schedule(t, ShortBlocks, func(w *World, r *Room) {
-				sent := r.watchLogs()
+				sent := r.watchLogs(w.Workers...)
 				w.Store.trusting = true
 				w.Until(func() bool { return len(sent.prepares) > 0 })
 				change(r)

@@ -133,8 +133,11 @@ var unitMutants = []struct {
 	{"a starved fleet's silences are stalls", "placement", "TestWorkersThatAreAllStarvedOutlastTheirStalls", edits{mutate.False("starved-fleet")}},
 	{"a drain names the next standby", "placement", "TestARoomIsNeverWithoutAStandbyInAnotherZoneAfterADrain", edits{mutate.Skip("standby-with-claim")}},
 	{"it does so no sooner than its claim", "store/lead", "TestADrainsClaimBringsTheNextStandby", edits{mutate.False("standby-until-claim")}},
-	{"a former standby takes over", "placement", "TestARoomThatLosesItsOwnerAndItsDestinationGoesToItsFormerStandby", edits{mutate.Skip("former-standby")}},
-	{"a new leader knows former standbys", "store/lead", "TestANewLeaderKnowsTheFormerStandby", edits{mutate.Skip("recall-former")}},
+	{"the second standby takes over", "placement", "TestAZoneThatIsLostAtAnyMomentOfADrainSendsEveryRoomToAWorkerWithPairs", edits{mutate.Skip("second-takes-over")}},
+	{"it does while the first is new", "placement", "TestATakeoverAvoidsAStandbyThatClientsHaveOnlyJustBeenToldOf", edits{mutate.False("second-preferred")}},
+	{"it moves up at a claim", "placement", "TestARoomHasAStandbySoonAfterATakeover", edits{mutate.Skip("promote-second")}},
+	{"a move keeps one standby", "placement", "TestClientsHaveAPairOutsideTheirOwnersZoneThroughoutAMove", edits{mutate.False("keep-a-standby")}},
+	{"a new leader knows second standbys", "store/lead", "TestANewLeaderKnowsTheFormerStandby", edits{mutate.Skip("recall-second")}},
 	{"a standby that drains takes over", "placement", "TestACrashGoesToAStandbyThatHasJustBegunToDrain", edits{mutate.False("draining-standby")}},
 	{"a small fleet is slow to quarantine", "placement", "TestUnluckyRoomsNeverWait", edits{mutate.Skip("small-fleet-bias")}},
 

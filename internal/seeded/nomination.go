@@ -29,9 +29,10 @@ type controlledICE struct {
 	// passwords has its own of every generation.
 	passwords []string
 	// pairs are those that it checks.
-	pairs   []*checkedPair
-	standby netip.AddrPort
-	highest uint32
+	pairs []*checkedPair
+	// standbys are those that it has been told of, the first before the second.
+	standbys []netip.AddrPort
+	highest  uint32
 	// restartAt is when it gives up on a nomination, or 0.
 	restartAt time.Duration
 	// confirms has it take changed SSRCs from a nomination, as the Go client does and no browser can.
@@ -49,9 +50,10 @@ type checkedPair struct {
 // moved takes the route of a new owner.
 func (a *controlledICE) moved() {
 	t := a.t
-	t.answered = t.target == t.checking && t.checking == a.standby
-	if t.checking == a.standby {
-		a.standby, a.restartAt = netip.AddrPort{}, t.c.w.Now+nominationTimeout
+	place := slices.Index(a.standbys, t.checking)
+	t.answered = t.target == t.checking && place >= 0
+	if place >= 0 {
+		a.standbys, a.restartAt = a.standbys[place+1:], t.c.w.Now+nominationTimeout
 	} else {
 		a.restart()
 	}
@@ -66,7 +68,7 @@ func (a *controlledICE) restart() {
 	a.workers = ice.Credentials{Ufrag: t.route.IceUfrag, Password: t.route.IcePassword}
 	a.own = ice.Credentials{Ufrag: fmt.Sprint("sim", a.generation), Password: fmt.Sprintf("%024d", t.c.w.random.Uint64())}
 	a.passwords = append(a.passwords, a.own.Password)
-	a.pairs, a.standby, a.restartAt = []*checkedPair{{worker: t.checking}}, netip.AddrPort{}, 0
+	a.pairs, a.standbys, a.restartAt = []*checkedPair{{worker: t.checking}}, nil, 0
 	a.check(a.pairs[0])
 }
 
@@ -77,17 +79,25 @@ func (a *controlledICE) tick() {
 	if a.restartAt != 0 && now > a.restartAt && !t.answered {
 		a.restart()
 	}
-	if named := t.route.StandbyAddresses; len(named) > 0 && t.answered && t.keyed && named[0] != a.standby.String() {
-		a.standby = netip.MustParseAddrPort(named[0])
+	if named := a.named(); len(named) > 0 && t.answered && t.keyed && !slices.Equal(named, a.standbys) {
+		a.standbys = named
 		// A former owner stands by only for checks that name a later epoch than its own.
 		a.workers = ice.Credentials{Ufrag: t.route.IceUfrag, Password: t.route.IcePassword}
-		a.pairs = []*checkedPair{{worker: t.checking, answered: true, checked: now}, {worker: a.standby}}
+		a.pairs = []*checkedPair{{worker: t.checking, answered: true, checked: now}}
+		for _, standby := range named {
+			a.pairs = append(a.pairs, &checkedPair{worker: standby})
+		}
 	}
 	for _, p := range a.pairs {
 		if !p.answered || !t.answered && p.worker == t.checking && a.restartAt == 0 || now-p.checked > 2500*ms {
 			a.check(p)
 		}
 	}
+}
+
+// named returns the standbys of the newest route. A seeded worker has one address.
+func (a *controlledICE) named() []netip.AddrPort {
+	return ice.ParseAddresses(slices.Concat(a.t.route.StandbyAddresses, a.t.route.SecondStandbyAddresses))
 }
 
 func (a *controlledICE) check(p *checkedPair) {
@@ -122,12 +132,12 @@ func (a *controlledICE) receive(from netip.AddrPort, m *stun.Message) {
 		delete(sw.left, t) // It hears from the client afresh, and the store is about to revoke its claim.
 	}
 	if value := nominationIn(m); value > a.highest {
-		moved := from != t.target
-		a.highest, t.target, t.answered = value, from, from == t.checking || from == a.standby
+		moved, standsBy := from != t.target, slices.Contains(a.standbys, from)
+		a.highest, t.target, t.answered = value, from, from == t.checking || standsBy
 		if moved {
 			t.c.w.reach(clientMoved, t.c.room.name)
 		}
-		if moved && from == a.standby {
+		if moved && standsBy {
 			t.c.w.Seen[movesWithoutSignalling]++
 		}
 	}

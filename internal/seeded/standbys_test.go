@@ -299,7 +299,6 @@ func TestSomebodyWithNoSignallingKnowsTheNextStandbySoonAfterADrain(t *testing.T
 
 // One zone has the old owner, its successor and the clients' gateways.
 func TestAZoneThatIsLostAtADrainsClaimNeedsNoGateway(t *testing.T) {
-	knownbug.Expect(t, "has no media through the standby")
 	withStandbys(t, func(w *World, r *Room) {
 		old, successor := r.Owner(), r.Standby()
 		old.Stopping.Store(true)

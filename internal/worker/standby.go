@@ -1,11 +1,13 @@
 package worker
 
 import (
+	"slices"
+
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// standby is a shard's word on which worker stands by for a room.
+// standby is a shard's word on which workers stand by for a room.
 type standby struct {
 	*clusterpb.Standby
 	shard int
@@ -34,37 +36,44 @@ func (w *Worker) takeStandby(shard int, s *clusterpb.Standby) {
 	if p, found := w.preparations[s.Room]; found {
 		w.preparations[s.Room] = preparation{p.Preparation, w.Now()} // An Assign that builds on it may be yet to come.
 	}
-	if heir := w.heirOfReadings(s); heir != nil {
+	for _, heir := range w.heirsOfReadings(s) {
 		w.Readings.PassOn(s.Room, heir) //mutant:pass-readings-on
 	}
-	if s.Standby != nil && (s.Standby.Id == w.ID || s.Owner.GetId() == w.ID) {
+	keepsPairs := s.Standby.GetId() == w.ID || s.Second.GetId() == w.ID
+	if keepsPairs || s.Standby != nil && s.Owner.GetId() == w.ID {
 		w.standbys[s.Room] = standby{s, shard}
 	} else {
 		delete(w.standbys, s.Room)
 	}
-	w.Plane.StandBy(s.Room, w.standsBy(s.Room), s.Epoch, s.Owner.GetMediaAddresses())
+	if keepsPairs && s.Crashed {
+		w.Plane.AnnounceTakeover(s.Room, s.Epoch)
+	}
+	w.Plane.StandBy(s.Room, keepsPairs, s.Epoch, s.Owner.GetMediaAddresses())
 	w.tellStandby(s)
 }
 
-// heirOfReadings returns the worker that takes a room over in this one's place, or stands by in its place, or nil.
-func (w *Worker) heirOfReadings(news *clusterpb.Standby) *logpb.Worker {
-	heir := news.Standby
-	if news.Epoch != w.standbys[news.Room].GetEpoch() {
-		heir = news.Owner
+// heirsOfReadings returns the worker that takes a room over in this one's place, or those that stand by in its place.
+// The second standby gets them too, since it takes over while the first is new.
+func (w *Worker) heirsOfReadings(news *clusterpb.Standby) []*logpb.Worker {
+	var heirs []*logpb.Worker
+	switch {
+	case !w.standsBy(news.Room):
+	case news.Epoch != w.standbys[news.Room].GetEpoch():
+		heirs = append(heirs, news.Owner)
+	case news.Standby.GetId() != w.ID:
+		heirs = append(heirs, news.Standby, news.Second)
 	}
-	if !w.standsBy(news.Room) || heir.GetId() == w.ID {
-		return nil
-	}
-	return heir
+	return slices.DeleteFunc(heirs, func(heir *logpb.Worker) bool { return heir == nil || heir.Id == w.ID })
 }
 
 // tellStandby passes the news on to the room's owner, if that is here. The news may be nil.
 func (w *Worker) tellStandby(s *clusterpb.Standby) {
 	if o := w.ownerLocked(s.GetRoom(), s.GetEpoch()); o != nil {
-		o.SetStandby(s.GetStandby())
+		o.SetStandbys(s.GetStandby(), s.GetSecond())
 	}
 }
 
+// standsBy holds only for the first standby, which has a copy of the room.
 func (w *Worker) standsBy(room string) bool { return w.standbys[room].GetStandby().GetId() == w.ID }
 
 func (w *Worker) standsByForAny() bool {

@@ -2621,7 +2621,8 @@ type Standbys struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rooms []*Standby             `protobuf:"bytes,1,rep,name=rooms,proto3" json:"rooms,omitempty"`
 	// This answers a Sync, before Synced. It has every room of the shard that the worker
-	// stands by for, and every one with a standby that it owns.
+	// stands by for, and every one with a standby that it owns. It leaves out the worker's own addresses. An owner
+	// gets only the second's id and media addresses, the first standby nothing of it, and the second no other worker.
 	Complete      bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2672,7 +2673,7 @@ func (x *Standbys) GetComplete() bool {
 }
 
 // Standby names the worker that is likely to own a room next. It is only a hint. One is sent whenever
-// a room's standby changes, and whenever a room that has a standby is claimed or deleted.
+// either of a room's standbys changes, and whenever a room that has a standby is claimed or deleted.
 type Standby struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Room  string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
@@ -2680,7 +2681,11 @@ type Standby struct {
 	Epoch uint64        `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Owner *logpb.Worker `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
 	// Unset if the room has none.
-	Standby       *logpb.Worker `protobuf:"bytes,4,opt,name=standby,proto3" json:"standby,omitempty"`
+	Standby *logpb.Worker `protobuf:"bytes,4,opt,name=standby,proto3" json:"standby,omitempty"`
+	// It only keeps pairs with the room's clients, and follows the standby. Unset if the room has none.
+	Second *logpb.Worker `protobuf:"bytes,900,opt,name=second,proto3" json:"second,omitempty"`
+	// The newest claim took the room from an owner that had failed.
+	Crashed       bool `protobuf:"varint,901,opt,name=crashed,proto3" json:"crashed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2741,6 +2746,20 @@ func (x *Standby) GetStandby() *logpb.Worker {
 		return x.Standby
 	}
 	return nil
+}
+
+func (x *Standby) GetSecond() *logpb.Worker {
+	if x != nil {
+		return x.Second
+	}
+	return nil
+}
+
+func (x *Standby) GetCrashed() bool {
+	if x != nil {
+		return x.Crashed
+	}
+	return false
 }
 
 // Reload asks for an Assign again, because the worker lacks the Prepare that it continued.
@@ -5369,12 +5388,14 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\alineage\x18\x04 \x01(\x04R\alineage\"V\n" +
 	"\bStandbys\x12.\n" +
 	"\x05rooms\x18\x01 \x03(\v2\x18.lantern.cluster.StandbyR\x05rooms\x12\x1a\n" +
-	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"\x8d\x01\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"\xd6\x01\n" +
 	"\aStandby\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +
 	"\x05owner\x18\x03 \x01(\v2\x13.lantern.log.WorkerR\x05owner\x12-\n" +
-	"\astandby\x18\x04 \x01(\v2\x13.lantern.log.WorkerR\astandby\"2\n" +
+	"\astandby\x18\x04 \x01(\v2\x13.lantern.log.WorkerR\astandby\x12,\n" +
+	"\x06second\x18\x84\a \x01(\v2\x13.lantern.log.WorkerR\x06second\x12\x19\n" +
+	"\acrashed\x18\x85\a \x01(\bR\acrashed\"2\n" +
 	"\x06Reload\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"O\n" +
@@ -5755,41 +5776,42 @@ var file_clusterpb_store_proto_depIdxs = []int32{
 	22, // 62: lantern.cluster.Standbys.rooms:type_name -> lantern.cluster.Standby
 	64, // 63: lantern.cluster.Standby.owner:type_name -> lantern.log.Worker
 	64, // 64: lantern.cluster.Standby.standby:type_name -> lantern.log.Worker
-	68, // 65: lantern.cluster.History.records:type_name -> lantern.log.Record
-	69, // 66: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
-	67, // 67: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
-	30, // 68: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
-	0,  // 69: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
-	70, // 70: lantern.cluster.Release.timeline:type_name -> lantern.log.Timeline
-	64, // 71: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
-	34, // 72: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
-	58, // 73: lantern.cluster.Inspect.agent_searches:type_name -> lantern.cluster.AgentVacancy
-	47, // 74: lantern.cluster.RestoreRooms.rooms:type_name -> lantern.cluster.SavedRoom
-	71, // 75: lantern.cluster.RestoreRooms.basis:type_name -> lantern.cluster.RestoreBasis
-	62, // 76: lantern.cluster.StartList.list:type_name -> lantern.log.ShardList
-	2,  // 77: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	69, // 78: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	65, // 79: lantern.cluster.Reply.log:type_name -> lantern.log.Log
-	49, // 80: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
-	47, // 81: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
-	44, // 82: lantern.cluster.Reply.clearance:type_name -> lantern.cluster.Clearance
-	1,  // 83: lantern.cluster.Reply.restored:type_name -> lantern.cluster.RestoreRooms.Outcome
-	66, // 84: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
-	50, // 85: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
-	51, // 86: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	52, // 87: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
-	62, // 88: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
-	47, // 89: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
-	58, // 90: lantern.cluster.Shard.agent_vacancies:type_name -> lantern.cluster.AgentVacancy
-	62, // 91: lantern.cluster.Shard.offered_list:type_name -> lantern.log.ShardList
-	10, // 92: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	53, // 93: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	69, // 94: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	95, // [95:95] is the sub-list for method output_type
-	95, // [95:95] is the sub-list for method input_type
-	95, // [95:95] is the sub-list for extension type_name
-	95, // [95:95] is the sub-list for extension extendee
-	0,  // [0:95] is the sub-list for field type_name
+	64, // 65: lantern.cluster.Standby.second:type_name -> lantern.log.Worker
+	68, // 66: lantern.cluster.History.records:type_name -> lantern.log.Record
+	69, // 67: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
+	67, // 68: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
+	30, // 69: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
+	0,  // 70: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
+	70, // 71: lantern.cluster.Release.timeline:type_name -> lantern.log.Timeline
+	64, // 72: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
+	34, // 73: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
+	58, // 74: lantern.cluster.Inspect.agent_searches:type_name -> lantern.cluster.AgentVacancy
+	47, // 75: lantern.cluster.RestoreRooms.rooms:type_name -> lantern.cluster.SavedRoom
+	71, // 76: lantern.cluster.RestoreRooms.basis:type_name -> lantern.cluster.RestoreBasis
+	62, // 77: lantern.cluster.StartList.list:type_name -> lantern.log.ShardList
+	2,  // 78: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
+	69, // 79: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	65, // 80: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	49, // 81: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
+	47, // 82: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
+	44, // 83: lantern.cluster.Reply.clearance:type_name -> lantern.cluster.Clearance
+	1,  // 84: lantern.cluster.Reply.restored:type_name -> lantern.cluster.RestoreRooms.Outcome
+	66, // 85: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
+	50, // 86: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
+	51, // 87: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
+	52, // 88: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	62, // 89: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
+	47, // 90: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
+	58, // 91: lantern.cluster.Shard.agent_vacancies:type_name -> lantern.cluster.AgentVacancy
+	62, // 92: lantern.cluster.Shard.offered_list:type_name -> lantern.log.ShardList
+	10, // 93: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	53, // 94: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	69, // 95: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	96, // [96:96] is the sub-list for method output_type
+	96, // [96:96] is the sub-list for method input_type
+	96, // [96:96] is the sub-list for extension type_name
+	96, // [96:96] is the sub-list for extension extendee
+	0,  // [0:96] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }

@@ -1313,6 +1313,10 @@ type Route struct {
 	StandbyAddresses []string `protobuf:"bytes,13,rep,name=standby_addresses,json=standbyAddresses,proto3" json:"standby_addresses,omitempty"`
 	// Changes whenever a standby is named, even at the same addresses. 0 if there is none.
 	Standby uint64 `protobuf:"fixed64,14,opt,name=standby,proto3" json:"standby,omitempty"`
+	// The same for the worker that is next after it, and takes over if that one cannot. A worker
+	// that goes from one of the two places to the other keeps its number, and its pairs.
+	SecondStandbyAddresses []string `protobuf:"bytes,900,rep,name=second_standby_addresses,json=secondStandbyAddresses,proto3" json:"second_standby_addresses,omitempty"`
+	SecondStandby          uint64   `protobuf:"fixed64,901,opt,name=second_standby,json=secondStandby,proto3" json:"second_standby,omitempty"`
 	// This owner and all later ones take video in RED, and parity.
 	TakesParity bool `protobuf:"varint,60,opt,name=takes_parity,json=takesParity,proto3" json:"takes_parity,omitempty"`
 	// This owner and all later ones read a sequence number in the confirmation of a ufrag.
@@ -1473,6 +1477,20 @@ func (x *Route) GetStandbyAddresses() []string {
 func (x *Route) GetStandby() uint64 {
 	if x != nil {
 		return x.Standby
+	}
+	return 0
+}
+
+func (x *Route) GetSecondStandbyAddresses() []string {
+	if x != nil {
+		return x.SecondStandbyAddresses
+	}
+	return nil
+}
+
+func (x *Route) GetSecondStandby() uint64 {
+	if x != nil {
+		return x.SecondStandby
 	}
 	return 0
 }
@@ -3029,7 +3047,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"encryption\x12\x14\n" +
 	"\x05store\x18\x0f \x01(\x06R\x05store\x12=\n" +
 	"\vhidden_self\x18\xe6\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\n" +
-	"hiddenSelf\"\xc2\x05\n" +
+	"hiddenSelf\"\xa5\x06\n" +
 	"\x05Route\x12\x1c\n" +
 	"\ttransport\x18\x01 \x01(\x04R\ttransport\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1b\n" +
@@ -3054,7 +3072,9 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"unheard_ms\x18* \x01(\rR\tunheardMs\x12\x1c\n" +
 	"\tnominates\x18\f \x01(\bR\tnominates\x12+\n" +
 	"\x11standby_addresses\x18\r \x03(\tR\x10standbyAddresses\x12\x18\n" +
-	"\astandby\x18\x0e \x01(\x06R\astandby\x12!\n" +
+	"\astandby\x18\x0e \x01(\x06R\astandby\x129\n" +
+	"\x18second_standby_addresses\x18\x84\a \x03(\tR\x16secondStandbyAddresses\x12&\n" +
+	"\x0esecond_standby\x18\x85\a \x01(\x06R\rsecondStandby\x12!\n" +
 	"\ftakes_parity\x18< \x01(\bR\vtakesParity\x12&\n" +
 	"\x0etakes_sequence\x18\xf0\x06 \x01(\bR\rtakesSequence\"[\n" +
 	"\tIceServer\x12\x12\n" +

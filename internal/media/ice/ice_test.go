@@ -494,3 +494,25 @@ func BenchmarkStandBy(b *testing.B) {
 		b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/float64(s.Len()), "B/client")
 	}
 }
+
+// Bug 4600.
+func TestAStandbyTellsOfATakeoverOnce(t *testing.T) {
+	b := newBench(t)
+	b.standby.SetOwner("room", 1, nil)
+	b.check(1, direct)
+	b.answer(direct)
+	for range 2 { // A new leader of the store repeats the news.
+		b.standby.AnnounceTakeover("room", 2, b.now)
+		b.standby.SetOwner("room", 2, nil)
+	}
+	if early := b.pass(announceAfter, direct); len(early) > 0 {
+		t.Errorf("%d checks came while the successor may have been moving the client", len(early))
+	}
+	checks := b.pass(KeepAlive-time.Second, direct)
+	if len(checks) != 1 {
+		t.Fatalf("%d checks came", len(checks))
+	}
+	if epoch, _ := checks[0].Get(AttrTakenOver); !bytes.Equal(epoch, binary.BigEndian.AppendUint64(nil, 2)) || checks[0].nomination() != 0 {
+		t.Errorf("the check is %v", checks[0].Message)
+	}
+}

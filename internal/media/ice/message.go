@@ -24,6 +24,8 @@ const (
 	attrPassedOn stun.AttrType = 0xc0e9
 	// AttrSequence goes with a client's AttrSSRCs, and holds the Sequence of its Confirmation.
 	AttrSequence stun.AttrType = 0xc0ea
+	// AttrTakenOver is in a standby's check, and holds the epoch with which the room was last taken from an owner that had failed.
+	AttrTakenOver stun.AttrType = 0xc0eb
 )
 
 // BindingIndication is the type of the message in which a client shows an old owner that proof.

@@ -21,6 +21,8 @@ const (
 	lateAnswer = 10 * time.Second
 	// checksPerTick spreads the checks of clients that came together.
 	checksPerTick = 512
+	// announceAfter is how long a successor has to move the clients, before the other standbys say that there is one.
+	announceAfter = 500 * time.Millisecond
 )
 
 // Standby has an agent for each client that has checked this worker, in the rooms that it stands by for.
@@ -29,6 +31,8 @@ type Standby struct {
 	rooms     map[roomID]time.Duration
 	dismissed []roomID
 	owners    map[roomID]owner
+	// takeovers have yet to be announced, soonest first.
+	takeovers []takeover
 
 	byID map[ID]*keptPair
 	// bySeed finds the agent that an answer is for.
@@ -43,6 +47,12 @@ type Standby struct {
 type owner struct {
 	epoch     uint64
 	addresses []netip.AddrPort
+}
+
+type takeover struct {
+	room  roomID
+	epoch uint64
+	due   time.Duration
 }
 
 type keptPair struct {
@@ -63,6 +73,32 @@ func NewStandby(random func() uint64) *Standby {
 
 // Appoint has it stand by for a room.
 func (s *Standby) Appoint(room string) { s.rooms[hashRoom(room)] = forever }
+
+// AnnounceTakeover has a room's pairs checked soon, unless SetOwner has named the epoch already. A client whom
+// the successor could not move, and whose gateway is silent too, can then tell that from a stall of its own network.
+func (s *Standby) AnnounceTakeover(room string, epoch uint64, now time.Duration) {
+	if id := hashRoom(room); s.owners[id].epoch != 0 && s.owners[id].epoch < epoch {
+		s.takeovers = append(s.takeovers, takeover{id, epoch, now + announceAfter})
+	}
+}
+
+// announceTakeovers makes the checks due that are to tell of one.
+func (s *Standby) announceTakeovers(now time.Duration) {
+	epochs := map[roomID]uint64{}
+	for ; len(s.takeovers) > 0 && now >= s.takeovers[0].due; s.takeovers = s.takeovers[1:] {
+		epochs[s.takeovers[0].room] = s.takeovers[0].epoch
+	}
+	if len(epochs) == 0 {
+		return
+	}
+	for _, e := range s.order {
+		// A client that has used an epoch's credentials knows of it.
+		if epoch := epochs[e.id.room()]; epoch > e.epoch && e.agent != nil && e.agent.Due() != 0 {
+			e.agent.announceTakeover(epoch, now)
+			e.due = e.agent.Due()
+		}
+	}
+}
 
 // SetOwner follows Appoint. A new leader of the store may not know the addresses yet, and then those of the same epoch are kept.
 func (s *Standby) SetOwner(room string, epoch uint64, addresses []string) {
@@ -164,6 +200,7 @@ func (s *Standby) Tick(now time.Duration, send Send) {
 			break
 		}
 	}
+	s.announceTakeovers(now)
 	left := checksPerTick
 	s.order = slices.DeleteFunc(s.order, func(e *keptPair) bool {
 		if e.agent == nil || now < e.due || left == 0 {

@@ -37,6 +37,14 @@ func (p *Plane) StandBy(room string, is bool, epoch uint64, owner []string) {
 	}
 }
 
+// AnnounceTakeover goes before the StandBy for an epoch whose claim followed a crash.
+func (p *Plane) AnnounceTakeover(room string, epoch uint64) {
+	s := &p.standby
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pairs.AnnounceTakeover(room, epoch, p.now())
+}
+
 func (s *standby) checked(l *Loop, m *ice.Message, from udp.Path) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

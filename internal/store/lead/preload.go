@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 const (
@@ -139,11 +140,19 @@ func (t *Term) refreshStandbys() {
 			s.rooms, s.workers = t.table.StandbyRoomsOf(s.workers[0]), s.workers[1:]
 			continue
 		}
-		if room := t.settled(s.rooms[0]); room != nil {
+		if room := t.settled(s.rooms[0]); room != nil && !t.yieldsToTakeover(room) {
 			t.refresh(room, refreshRecords)
 		}
 		s.rooms = s.rooms[1:]
 	}
+}
+
+// yieldsToTakeover holds for a standby that has only moved up at a crash. The copies of a lost zone's rooms would all go
+// to workers that are busy with the takeover, so each waits until the placer, which keeps a pace, has named the next standby.
+func (t *Term) yieldsToTakeover(room *roomlog.Room) bool {
+	claimed := room.Claim.GetTimeUs()
+	movedUp := room.Claim.GetCause() == logpb.Claim_CAUSE_FAILED && room.StandbyDetails.GetChangedUs() == claimed
+	return movedUp && t.pendingBatch.Header.Time-claimed < refreshLatest.Microseconds()
 }
 
 // refreshAtOnce sends some rooms' standbys all that has committed. Those that the budget does not cover wait for the pass.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -25,7 +26,7 @@ func (s *service) suspect(successor *Peer) {
 
 // dropStandby leaves the room without a standby, whose copy would be kept up to date whatever is suspected.
 func (s *service) dropStandby() {
-	s.term.pendingBatch.SetStandby("r", nil)
+	s.term.pendingBatch.SetStandbys("r", roomlog.Standbys{})
 	s.commit()
 }
 
@@ -117,7 +118,7 @@ func TestAStandbyIsSentManyRecordsSoonAndAFewLater(t *testing.T) {
 	s.wait(3 * refreshLatest)
 	s.refreshed("w2: prepare r w1/1, 1 records")
 	s.view[0].Silence = time.Second
-	s.commit("w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 1 records after 18", "w2: standbys r w2/2>")
+	s.commit("w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 1 records after 18", "w2: standbys r w2/2>w3", "w3: standbys r w2/2>w3")
 }
 
 // It would otherwise keep the meeting's last messages for as long as the log lasts.

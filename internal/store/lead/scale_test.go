@@ -69,7 +69,7 @@ func (s *largeShard) round(handle func()) {
 			s.Fatal(err)
 		}
 		for _, news := range s.term.inFlight[0].standbys {
-			if id := s.table.Room(news.room).Standby.GetId(); id != 0 && id != news.former {
+			if id := s.table.Room(news.room).Standby.GetId(); id != 0 && id != news.former[0] {
 				s.standbys++
 			}
 		}

@@ -7,7 +7,7 @@ import (
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
-// withStandby returns a service of three workers, in which w1 owns room r and w2 stands by for it.
+// withStandby returns a service of three workers, in which w1 owns room r and w2 stands by for it, with w3 as the second.
 func withStandby(t *testing.T) (s *service, workers []*Peer) {
 	s = newService(t)
 	workers = []*Peer{s.worker(), s.worker(), s.worker()}
@@ -17,22 +17,21 @@ func withStandby(t *testing.T) (s *service, workers []*Peer) {
 	}
 	s.commit("w1: all standbys", "w1: synced", "w2: all standbys", "w2: synced", "w3: all standbys", "w3: synced")
 	s.locate(s.gateway("g"), true)
-	s.commit("w1: assign r w1/1 CAUSE_CREATED, 1 records", "w1: standbys r w1/1>w2", "w2: standbys r w1/1>w2", "g: reply w1/1")
+	s.commit("w1: assign r w1/1 CAUSE_CREATED, 1 records", "w1: standbys r w1/1>w2", "w2: standbys r w1/1>w2", "w3: standbys r w1/1>w2", "g: reply w1/1")
 	if got := s.term.standbyOf("r").GetStandby().GetMediaAddresses(); len(got) != 1 || got[0] != "w2:7000" {
 		t.Fatalf("the standby takes media at %v", got)
 	}
 	return s, workers
 }
 
-func TestAStandbyTakesOverAndIsReplaced(t *testing.T) {
+func TestAStandbyTakesOverAndTheSecondMovesUp(t *testing.T) {
 	s, workers := withStandby(t)
 	s.startMeeting(workers[0])
 	s.view[0].Silence = time.Second
-	s.commit("w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 2 records after 1", "w2: standbys r w2/2>")
+	s.commit("w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 2 records after 1", "w2: standbys r w2/2>w3", "w3: standbys r w2/2>w3")
 	if got := s.table.Room("r").Claim.GetSilenceUs(); got != 1e6 {
 		t.Errorf("the claim tells of a silence of %d microseconds", got)
 	}
-	s.commit("w2: standbys r w2/2>w3", "w3: standbys r w2/2>w3")
 	s.commit()
 }
 
@@ -63,6 +62,7 @@ func TestANewLeaderKnowsTheFormerStandby(t *testing.T) {
 func TestAFormerStandbyIsTold(t *testing.T) {
 	s, workers := withStandby(t)
 	s.view[1].Heartbeat.Stopping = true
+	s.worker()
 	s.commit("w1: standbys r w1/1>w3", "w2: standbys r w1/1>w3", "w3: standbys r w1/1>w3")
 	s.release(workers[0], 1, clusterpb.Release_REASON_RECLAIM)
 	s.commit("w1: revoke r/1 for w1/2", "w1: assign r w1/2 CAUSE_RELEASED, 2 records", "w1: standbys r w1/2>w3", "w3: standbys r w1/2>w3")

@@ -46,9 +46,9 @@ func (o *Owner) Acked(position uint64) {
 	o.postBrief(func() { o.committed(position) })
 }
 
-// SetStandby names the worker that will take the room over, or nil for none.
-func (o *Owner) SetStandby(standby *logpb.Worker) {
-	o.Post(func() { o.transports.setStandby(standby) })
+// SetStandbys names the worker that will take the room over, and the one after it. Either may be nil.
+func (o *Owner) SetStandbys(first, second *logpb.Worker) {
+	o.Post(func() { o.transports.setStandbys(first, second) })
 }
 
 // Streaming reports whether anybody in the room has lately sent media.

@@ -58,8 +58,8 @@ func (t *transports) lacksSignalling(p *person) bool {
 	if len(p.sessions) == 0 {
 		return now-max(t.since, p.detachedAt) >= postAfter
 	}
-	needsStandby := t.appointment != 0 && !p.peer.Transport.Relayed
-	lacksStandby := needsStandby && p.knownStandby != t.appointment && now-t.appointed >= postAfter
+	needsStandby := t.standby != nil && !p.peer.Transport.Relayed
+	lacksStandby := needsStandby && p.knownStandby != t.appointment(t.standby) && now-t.appointed >= postAfter
 	return now-p.routed >= postAfter && (lacksStandby || p.confirm || p.relayed)
 }
 

@@ -467,9 +467,16 @@ export class Call {
     return [...new Set(tracks.flatMap((id) => this.roster.tracks.get(id)?.participant ?? []))];
   }
 
-  /** With signalling, a route that came in the media may be older than the last that came that way. */
+  /**
+   * With signalling, a route that came in the media may be older than the last that came that way.
+   * But its standbys are only a hint, and a frozen gateway passes for a good one for seconds.
+   */
   #posted({ epoch, kind }: ServerMessage): void {
-    if (kind.case !== "route" || (this.#attached && epoch <= (this.owner?.epoch ?? 0n))) return;
+    if (kind.case !== "route") return;
+    if (this.#attached && epoch <= (this.owner?.epoch ?? 0n)) {
+      this.media?.postedStandbys(kind.value);
+      return;
+    }
     this.session?.noteRoute(kind.value);
     this.media?.posted(epoch, kind.value);
   }

@@ -5,13 +5,15 @@ import { Checklist, controlledUfrag } from "./ice.js";
 import type { RemoteIce } from "./sdp.js";
 
 const offer = "a=ice-ufrag:abcd\r\na=ice-pwd:0123456789+/abcdefghijKL\r\n";
-const route = (owner: number, standby = 0) =>
+const route = (owner: number, standby = 0, second = 0) =>
   create(RouteSchema, {
     iceUfrag: "worker",
     icePassword: "secret",
     addresses: [`192.0.2.1:${owner}`],
     standby: BigInt(standby),
     standbyAddresses: standby ? [`192.0.2.1:${standby}`] : [],
+    secondStandby: BigInt(second),
+    secondStandbyAddresses: second ? [`192.0.2.1:${second}`] : [],
   });
 
 function priority({ candidates }: RemoteIce, port: number): number {
@@ -35,11 +37,11 @@ test("each worker outranks all before it, and a former standby none", async () =
   const list = new Checklist();
   const owner = priority(await list.restart(route(1, 2), offer), 1);
   expect(list.lacksStandby(route(1, 2))).toBe(true);
-  await list.amend(route(1, 2), offer, route(1, 2));
+  await list.amend(route(1, 2), offer);
   expect([list.lacksStandby(route(1, 2)), list.lacksStandby(route(1))]).toEqual([false, false]);
   expect(list.lacksStandby({ ...route(1, 2), standby: 9n })).toBe(true);
 
-  const replaced = await list.amend(route(1, 3), offer, route(1, 3));
+  const replaced = await list.amend(route(1, 3), offer);
   const standby = priority(replaced, 3);
   expect(priority(replaced, 2)).toBeLessThan(owner);
   expect(standby).toBeGreaterThan(owner);
@@ -50,8 +52,32 @@ test("each worker outranks all before it, and a former standby none", async () =
   expect(priority(await list.restart(route(1), offer), 1)).toBeGreaterThan(standby);
 });
 
+test("the second standby outranks the first, and keeps its pair when that takes over", async () => {
+  const list = new Checklist();
+  await list.restart(route(1, 2, 3), offer);
+  const both = await list.amend(route(1, 2, 3), offer);
+  expect(priority(both, 3)).toBeGreaterThan(priority(both, 2));
+  expect(list.promotes(route(2))).toBe(true);
+  expect([list.hasStandby(route(2, 3)), list.lacksStandby(route(2, 3))]).toEqual([true, false]);
+
+  const refilled = await list.amend(route(2, 3, 4), offer);
+  expect(refilled.candidates).toHaveLength(1);
+  expect(priority(refilled, 4)).toBeGreaterThan(priority(both, 3));
+});
+
+test("a standby that gives way to a move's destination is listed above that", async () => {
+  const list = new Checklist();
+  await list.restart(route(1, 2, 3), offer);
+  await list.amend(route(1, 2, 3), offer);
+  expect([list.hasStandby(route(1, 4, 2)), list.lacksStandby(route(1, 4, 2))]).toEqual([true, true]);
+  const bound = await list.amend(route(1, 4, 2), offer);
+  expect(priority(bound, 2)).toBeGreaterThan(priority(bound, 4));
+  expect(list.promotes(route(2))).toBe(true);
+  expect(list.wayBy(priority(bound, 2))).toBe("direct");
+});
+
 test("Firefox checks the standby first, from every one of its addresses", async () => {
-  const ice = await new Checklist().restart(route(1, 2), `o=mozilla\r\n${offer}`, route(1, 2));
+  const ice = await new Checklist().restart(route(1, 2), `o=mozilla\r\n${offer}`, true);
   const turnOverTcp = 8_200_191;
   expect(ice.candidates[0]).toContain(" 2 typ host");
   expect(priority(ice, 2)).toBeLessThan(turnOverTcp);

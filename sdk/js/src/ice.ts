@@ -86,93 +86,121 @@ export async function confirmingLite(route: Route, offer: string): Promise<Remot
 
 export type Way = "direct" | "detour" | undefined;
 
-type Standby = Pick<Route, "standby" | "standbyAddresses">;
-const nobody: Standby = { standby: 0n, standbyAddresses: [] };
+interface Standby {
+  readonly number: bigint;
+  readonly addresses: string[];
+}
+
+/** A standby that the browser has been told of, and the highest priority of its addresses. */
+interface Listed extends Standby {
+  readonly priority: number;
+}
+
+/** Returns a route's standbys, the first before the second. */
+function standbysOf(route: Route): Standby[] {
+  return [
+    { number: route.standby, addresses: route.standbyAddresses },
+    { number: route.secondStandby, addresses: route.secondStandbyAddresses },
+  ].filter(({ number }) => number !== 0n);
+}
+
+const candidatesOf = (standbys: Listed[]) =>
+  standbys.flatMap((each) => candidates(each.addresses, each.priority));
 
 /**
- * Checklist has the workers that a controlled browser has been told of: the room's owner, and its standby.
- * Each outranks all before it. Firefox takes no nomination of a lower pair, and Chromium does not keep one.
+ * Checklist has the workers that a controlled browser has been told of: the room's owner, and its standbys.
+ * Each outranks all that would own the room before it. Firefox takes no nomination of a lower pair, and Chromium does not keep one.
  */
 export class Checklist {
   #generation = 0;
-  /** The highest priority of the owner's addresses, and of the standby's. */
+  /** The highest priority of the owner's addresses. */
   #owner = 0;
-  #spare = 0;
-  #standby: Standby = nobody;
+  #standbys: Listed[] = [];
   /** Each list confirms the route's SSRCs, while that waits for a word which signalling cannot bring. */
   confirming = false;
 
-  /** Lists a new owner, or the same one again. */
-  restart(route: Route, offer: string, standby = nobody): Promise<RemoteIce> {
+  /** Lists a new owner, or the same one again, and the standbys too if that is asked for. */
+  restart(route: Route, offer: string, withStandbys = false): Promise<RemoteIce> {
     this.#owner = this.#above(offer);
-    return this.#next(route, offer, standby, candidates(route.addresses, this.#owner));
+    this.#standbys = withStandbys ? this.#rank(route) : [];
+    // From a TURN allocation Firefox checks in this order, and stops at the owner's nomination.
+    return this.#list(route, offer, [
+      ...candidatesOf(this.#standbys),
+      ...candidates(route.addresses, this.#owner),
+    ]);
   }
 
-  /** Lists the owner again, and below it the standby as a second way there. */
-  async detour(route: Route, offer: string): Promise<RemoteIce> {
-    this.#spare = this.#above(offer);
-    this.#owner = this.#spare + prioritySpan;
-    this.#standby = route;
-    return {
-      lite: false,
-      candidates: [
-        ...candidates(route.addresses, this.#owner),
-        ...candidates(route.standbyAddresses, this.#spare),
-      ],
-      ufrag: await this.#ufrag(route, offer, true),
-      password: route.icePassword,
-    };
+  /** Lists the owner again, and below it the first standby as a second way there. */
+  detour(route: Route, offer: string): Promise<RemoteIce> {
+    const priority = this.#above(offer);
+    this.#owner = priority + prioritySpan;
+    this.#standbys = [{ number: route.standby, addresses: route.standbyAddresses, priority }];
+    const ways = [...candidates(route.addresses, this.#owner), ...candidatesOf(this.#standbys)];
+    return this.#list(route, offer, ways, true);
   }
 
-  #ufrag(route: Route, offer: string, detour: boolean): Promise<string> {
+  /**
+   * Lists only the standbys that are new, or have another rank. That is for libwebrtc, which keeps its pair to an address that
+   * is left out, and replaces that to one that is listed again. So a former standby is, with a priority too low to be checked.
+   */
+  amend(route: Route, offer: string): Promise<RemoteIce> {
+    const [before, now] = [this.#standbys, this.#rank(route)];
+    const kept = now.flatMap(({ addresses }) => addresses);
+    const former = before.flatMap(({ addresses }) => addresses).filter((each) => !kept.includes(each));
+    const changed = now.filter((each) => !this.#has(each));
+    this.#standbys = now;
+    return this.#list(route, offer, [...candidatesOf(changed), ...candidates(former, prioritySpan)]);
+  }
+
+  async #list(route: Route, offer: string, candidates: string[], detour = false): Promise<RemoteIce> {
     const wishes = this.confirming && route.confirm ? { detour, confirms: route } : { detour };
-    return controlledUfrag(route, offer, ++this.#generation, wishes);
+    const ufrag = await controlledUfrag(route, offer, ++this.#generation, wishes);
+    return { lite: false, candidates, ufrag, password: route.icePassword };
   }
 
   /** Returns a priority above all that have been listed. */
   #above(offer: string): number {
     const first = /^o=mozilla/m.test(offer) ? firstPriority.firefox : firstPriority.libwebrtc;
-    return (this.#owner || first) + 2 * prioritySpan;
+    return (this.#owner || first) + 3 * prioritySpan;
   }
 
-  /**
-   * Lists only a new standby. That is for libwebrtc, which keeps its pair to an address that is left out, and
-   * replaces that to one that is listed again. So the former standby is, with a priority too low to be checked.
-   */
-  amend(route: Route, offer: string, standby: Standby): Promise<RemoteIce> {
-    const former = this.#standby.standbyAddresses.filter((each) => !standby.standbyAddresses.includes(each));
-    return this.#next(route, offer, standby, candidates(former, prioritySpan));
+  #rank(route: Route): Listed[] {
+    return standbysOf(route).map((each, place) => ({
+      ...each,
+      priority: this.#owner + (place + 1) * prioritySpan,
+    }));
   }
 
-  async #next(route: Route, offer: string, standby: Standby, others: string[]): Promise<RemoteIce> {
-    [this.#standby, this.#spare] = [standby, this.#owner + prioritySpan];
-    return {
-      lite: false,
-      // From a TURN allocation Firefox checks in this order, and stops at the owner's nomination.
-      candidates: [...candidates(standby.standbyAddresses, this.#spare), ...others],
-      ufrag: await this.#ufrag(route, offer, false),
-      password: route.icePassword,
-    };
+  #has({ number, priority }: Listed): boolean {
+    return this.#standbys.some((each) => each.number === number && each.priority === priority);
   }
 
-  /** Takes a new owner's route, and tells whether that was the standby. */
+  /** Takes a new owner's route, and tells whether that was a standby. */
   promotes(route: Route): boolean {
-    if (route.addresses.join() !== this.#standby.standbyAddresses.join()) return false;
-    this.#owner = this.#spare;
-    this.#standby = nobody;
+    const promoted = this.#standbys.find(({ addresses }) => addresses.join() === route.addresses.join());
+    if (!promoted) return false;
+    this.#owner = promoted.priority;
+    this.#standbys = this.#standbys.filter(({ priority }) => priority > promoted.priority);
     return true;
   }
 
-  /** A standby that is listed for a detour ranks too low to take Firefox from the owner. */
-  lacksStandby({ standby }: Route): boolean {
-    return standby !== 0n && (standby !== this.#standby.standby || this.#spare < this.#owner);
+  /** Tells whether any of a route's standbys has yet to be listed at its rank. */
+  lacksStandby(route: Route): boolean {
+    return !this.#rank(route).every((each) => this.#has(each));
+  }
+
+  /** Tells whether any could nominate the browser. One that is listed for a detour ranks too low to take Firefox from the owner. */
+  hasStandby(route: Route): boolean {
+    const usable = this.#standbys.filter(({ priority }) => priority > this.#owner);
+    return standbysOf(route).some(({ number }) => usable.some((each) => each.number === number));
   }
 
   /** Tells whether a remote candidate leads to the owner, and how. */
   wayBy(priority: number): Way {
     const within = (best: number) => priority <= best && priority > best - prioritySpan;
     if (within(this.#owner)) return "direct";
-    return this.#spare < this.#owner && within(this.#spare) ? "detour" : undefined;
+    const detours = this.#standbys.some((each) => each.priority < this.#owner && within(each.priority));
+    return detours ? "detour" : undefined;
   }
 }
 

@@ -191,6 +191,19 @@ export class Media {
     this.route({ ...route, iceServers: peer.route.iceServers });
   }
 
+  /** Takes only the standbys of such a route. */
+  postedStandbys({
+    iceUfrag,
+    standby,
+    standbyAddresses,
+    secondStandby,
+    secondStandbyAddresses,
+  }: Route): void {
+    const { peer } = this;
+    if (iceUfrag !== peer?.route.iceUfrag) return;
+    peer.follow({ ...peer.route, standby, standbyAddresses, secondStandby, secondStandbyAddresses }, false);
+  }
+
   /** Frames or reports that were coming steadily have stopped. A probe tells a quiet room from a worker that is out of reach. */
   async stalled(): Promise<void> {
     const [reach, peer] = [this.#reach, this.peer];

@@ -41,7 +41,7 @@ export interface Steered {
   warn(error: LanternError): void;
 }
 
-/** Steering is a connection's ICE. It keeps media going to the room's owner, and a pair ready to its standby. */
+/** Steering is a connection's ICE. It keeps media going to the room's owner, and a pair ready to each standby. */
 export class Steering {
   #ice: RemoteIce | undefined;
   /** Set if workers are the controlling ICE agents. */
@@ -87,10 +87,7 @@ export class Steering {
 
   /** The browser has been given a standby, which can nominate it with no signalling. */
   get hasStandby(): boolean {
-    const route = this.peer.route();
-    return (
-      this.detoured || (!!this.#checklist && route.standby !== 0n && !this.#checklist.lacksStandby(route))
-    );
+    return this.detoured || !!this.#checklist?.hasStandby(this.peer.route());
   }
 
   get canDetour(): boolean {
@@ -260,8 +257,8 @@ export class Steering {
   async #addStandby(): Promise<void> {
     const checklist = this.#checklist;
     if (this.#restart || !checklist?.lacksStandby(this.peer.route())) return;
-    const how = this.#libwebrtc ? "amend" : "restart";
-    await this.#describe(how === "restart", (route, offer) => checklist[how](route, offer, route));
+    if (this.#libwebrtc) await this.#describe(false, (route, offer) => checklist.amend(route, offer));
+    else await this.#describe(true, (route, offer) => checklist.restart(route, offer, true));
   }
 
   async #describe(iceRestart: boolean, ice: ChooseIce): Promise<void> {

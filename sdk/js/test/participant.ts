@@ -96,8 +96,13 @@ export class Participant {
     );
   }
 
-  /** Names the ICE pair that has been answered, and that outranks the one in use. */
+  /** Names an ICE pair that has been answered, and that outranks the one in use. */
   async standby(): Promise<string | undefined> {
+    return [...(await this.standbys()).values()][0];
+  }
+
+  /** Names one such pair for each priority, which is one for each standby. */
+  async standbys(): Promise<Map<number, string>> {
     type Pair = RTCIceCandidatePairStats & { selected?: boolean };
     const all = await this.page.evaluate(async () => [...((await probe.room.getStats())?.values() ?? [])]);
     const pairs: Pair[] = all.filter(({ type, state }) => type === "candidate-pair" && state === "succeeded");
@@ -105,7 +110,8 @@ export class Participant {
     const used = pairs.find(
       ({ id, selected }) => selected || all.some((s) => s.selectedCandidatePairId === id),
     );
-    return pairs.find((pair) => priority(pair) > priority(used))?.id;
+    const spare = pairs.filter((pair) => priority(pair) > priority(used));
+    return new Map(spare.map((pair) => [priority(pair), pair.id]));
   }
 
   /** The port that media goes to. */

@@ -90,6 +90,34 @@ test("a kill needs no signalling", async () => {
   await told();
 });
 
+const owner = (): string => JSON.parse(rig.cluster.rooms("show", "call", "--json")).worker;
+const bothStandbys = () =>
+  expect.poll(() => both(async (browser) => (await browser.standbys()).size)).toEqual([2, 2]);
+
+// Bug 4151.
+test("nor does a kill of the successor, a moment later", async () => {
+  await bothStandbys();
+  const first = owner();
+  cutSignalling(true);
+  await rig.cluster.dev.fault("kill", first, 3000);
+  await expect.poll(owner, { interval: 10 }).not.toBe(first);
+  await sleep(100);
+  struck = await rig.cluster.dev.fault("kill", owner(), 3000);
+  await flowing();
+  cutSignalling(false);
+});
+
+// Bug 3202. The standby that is killed is the first in at least one of these, or else the second.
+test.each([0, 1])("nor does a kill of the owner together with standby %i", async (spared) => {
+  await bothStandbys();
+  const first = owner();
+  const other = ["w1", "w2", "w3"].filter((each) => each !== first)[spared] ?? "";
+  cutSignalling(true);
+  [struck = 0] = await Promise.all([other, first].map((each) => rig.cluster.dev.fault("kill", each, 3000)));
+  await flowing();
+  cutSignalling(false);
+});
+
 test("a pause needs none either, and the zombie wins nobody back", async () => {
   cutSignalling(true);
   const told = await strike("pause", 1500);

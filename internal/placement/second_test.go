@@ -1,0 +1,137 @@
+package placement
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// Bug 4151. Only a gateway can tell clients of an owner that was not their standby.
+func TestARoomHasAStandbySoonAfterATakeover(t *testing.T) {
+	const soon = 800 * time.Millisecond
+	f := newFleet(t, 6)
+	f.populate(30, 3)
+	f.kill(f.members[0])
+	f.emptied(f.members[0])
+	f.run(soon)
+	if len(f.moves) == 0 {
+		t.Fatal("no room was taken over")
+	}
+	exposed := 0
+	for _, move := range f.moves {
+		if f.standbys[move.Room].member == nil {
+			exposed++
+		}
+	}
+	if exposed > 0 {
+		t.Errorf("%d of %d rooms have no standby %v after their takeover", exposed, len(f.moves), soon)
+	}
+}
+
+// pairedOutside reports that a room has had a live standby for long enough, which is not in a zone.
+func (f *fleet) pairedOutside(room, zone string) bool {
+	return slices.ContainsFunc([]standby{f.standbys[room], f.seconds[room]}, func(s standby) bool {
+		return s.member != nil && !s.dead && s.hello.Zone != zone && f.time.Sub(s.since) >= standbyLead
+	})
+}
+
+// Bug 3202. A young worker draws the rooms of an upgrade, and those of a plain balance, whatever its zone.
+func TestClientsHaveAPairOutsideTheirOwnersZoneThroughoutAMove(t *testing.T) {
+	for name, c := range map[string]struct {
+		zone   string
+		drains bool
+	}{
+		"a plain drain": {"", true}, "an upgrade within a zone": {"zone-0", true}, "an upgrade to another zone": {"zone-1", true}, "balance": {"zone-0", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := laidOut(t, 6, 1, 2)
+			f.populate(600, 13)
+			if c.zone != "" {
+				f.add(func(h *clusterpb.Hello) { h.Host, h.Zone = "young", c.zone })
+			}
+			f.members[0].stopping = c.drains
+			for range 10 * time.Second / TickEvery {
+				f.tick()
+				for name, owner := range f.owners {
+					if !f.pairedOutside(name, owner.hello.Zone) {
+						t.Fatalf("%s is on %v, and has the standbys %v and %v", name, owner.hello, f.standbys[name].hello, f.seconds[name].hello)
+					}
+				}
+			}
+			if len(f.moves) < 30 {
+				t.Errorf("only %d rooms moved", len(f.moves))
+			}
+		})
+	}
+}
+
+// Bugs 3202 and 4150.
+func TestAZoneThatIsLostAtAnyMomentOfADrainSendsEveryRoomToAWorkerWithPairs(t *testing.T) {
+	for wait := time.Duration(0); wait < 2*time.Second; wait += 170 * time.Millisecond {
+		for i := range 6 {
+			lost, withLeader := fmt.Sprint("zone-", i/2), i%2 == 1
+			f := laidOut(t, 6, 1, 2)
+			f.populate(120, 10)
+			f.add(func(h *clusterpb.Hello) { h.Host, h.Zone = "young", "zone-0" })
+			f.run(2 * warmUp)
+			f.members[0].stopping = true
+			f.run(wait)
+			firsts, seconds := maps.Clone(f.standbys), maps.Clone(f.seconds)
+			dead := slices.DeleteFunc(slices.Clone(f.members), func(m *member) bool { return m.hello.Zone != lost })
+			for _, m := range dead {
+				f.kill(m)
+			}
+			if withLeader {
+				f.elect()
+			}
+			before := len(f.moves)
+			f.emptied(dead...)
+			for _, move := range f.moves[before:] {
+				paired := func(s standby) bool { return s.id() == move.To.GetId() && move.at.Sub(s.since) >= standbyLead }
+				if move.Why == WhyFailed && !paired(firsts[move.Room]) && !paired(seconds[move.Room]) {
+					t.Fatalf("%s was lost %v into the drain, and %s went to %v", lost, wait, move.Room, move.To)
+				}
+			}
+		}
+	}
+}
+
+func TestATakeoverAvoidsAStandbyThatClientsHaveOnlyJustBeenToldOf(t *testing.T) {
+	for _, withLeader := range []bool{false, true} {
+		f := newFleet(t, 4)
+		f.populate(1, 10)
+		owner, known, young := f.owners["room-0"], f.standbys["room-0"].member, f.add()
+		f.run(2 * warmUp)
+		owner.stopping = true
+		f.until(func() bool { return f.standbys["room-0"].member == young })
+		f.kill(owner)
+		if withLeader {
+			f.elect()
+		}
+		f.emptied(owner)
+		if f.owners["room-0"] != known {
+			t.Errorf("the room went to worker %d, and its clients have pairs with %d", f.owners["room-0"].id(), known.id())
+		}
+	}
+}
+
+func TestSecondStandbysReturnToAThirdZone(t *testing.T) {
+	f := laidOut(t, 4, 1, 2)
+	f.populate(60, 5)
+	f.add(func(h *clusterpb.Hello) { h.Host, h.Zone = "late", "zone-2" })
+	f.run(5 * time.Second)
+	changes := f.standbyChanges
+	for name, owner := range f.owners {
+		if zones := map[string]bool{owner.hello.Zone: true, f.standbys[name].hello.Zone: true, f.seconds[name].hello.Zone: true}; len(zones) != 3 {
+			t.Fatalf("%s and its standbys are in %v", name, zones)
+		}
+	}
+	f.run(time.Minute)
+	if f.standbyChanges != changes {
+		t.Errorf("%d more standbys were named", f.standbyChanges-changes)
+	}
+}
