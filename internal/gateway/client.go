@@ -116,7 +116,7 @@ func (c *client) Receive(message []byte) (pause time.Duration) {
 			}
 		}
 		if problem != nil {
-			c.end(problem)
+			c.End(session.TurnAway(m.GetJoin(), problem))
 		}
 	// Clients judge a gateway by its pongs, so those do not wait for the room's lock.
 	case m.GetPing() != nil:

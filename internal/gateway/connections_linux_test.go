@@ -95,4 +95,8 @@ func TestOneRoomsPeopleCannotFillAGateway(t *testing.T) {
 		t.Errorf("only %d got in", admitted)
 	}
 	l.enter("another", "ada")
+
+	c := l.dial()
+	c.probe(l.sign(token.Claims{Room: "r", Identity: "latecomer"}))
+	c.advised()
 }

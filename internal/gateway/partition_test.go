@@ -152,10 +152,27 @@ func TestAJoinIsNotPassedOnInAnOutageThatTheWorkersConfirm(t *testing.T) {
 // probingJoin is the first join of a client that would try another gateway.
 func (r *rig) probingJoin(room string) *caller {
 	c := r.dial()
-	join := c.joinWith(r.sign(token.Claims{Room: room, Identity: "newcomer"}))
+	c.probe(r.sign(token.Claims{Room: room, Identity: "newcomer"}))
+	return c
+}
+
+func (c *caller) probe(signed string) {
+	join := c.joinWith(signed)
 	join.Probe = true
 	c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: join}})
-	return c
+}
+
+func TestAGatewayThatIsOverloadedPassesAJoinOn(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		r.enter("r", 1)
+		r.behind.Store(int64(time.Second))
+		time.Sleep(5 * time.Second)
+		c := r.probingJoin("r")
+		if m := c.next(); m.GetTryElsewhere() == nil {
+			t.Fatalf("the join got %v", m)
+		}
+		c.hungUp()
+	})
 }
 
 func TestAGatewayCutOffWithMostWorkersStillHasItsClientsLookElsewhere(t *testing.T) {

@@ -47,6 +47,15 @@ func Goodbye(reason *signalpb.Error) *signalpb.ServerMessage {
 	return &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Closed{Closed: reason}}
 }
 
+// TurnAway returns the answer to a first message that a gateway has refused by itself. Another gateway
+// may well be available, so a join that would try one is passed on, which spares it the wait after a refusal.
+func TurnAway(join *signalpb.Join, reason *signalpb.Error) *signalpb.ServerMessage {
+	if join.GetProbe() && !join.GetRetry() && reason.GetCode() == signalpb.Error_CODE_UNAVAILABLE {
+		return tryElsewhere
+	}
+	return Goodbye(reason)
+}
+
 // Encode marshals a message. That fails only for text that is not UTF-8, and all text in
 // a gateway has been through a decoder that rules that out.
 func Encode(m proto.Message) []byte {
