@@ -10,7 +10,7 @@ import (
 // grid on the wall clock. A worker then takes those of all gateways together, and the store those of all workers. See journal/request-grid.md.
 
 const (
-	gridStep = 20 * time.Millisecond
+	gridStep = 10 * time.Millisecond
 	// gatherFrom is how many clients make a gateway busy. With fewer, few requests would share a step.
 	gatherFrom = 1000
 )

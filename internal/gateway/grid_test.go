@@ -9,7 +9,7 @@ import (
 )
 
 func TestOnlyABusyGatewayHoldsRequestsForTheGrid(t *testing.T) {
-	const step = 20 * time.Millisecond
+	const step = 10 * time.Millisecond
 	inRig(t, 1, func(t *testing.T, r *rig) {
 		c, _ := r.enter("room", 1)
 		var counter uint64
@@ -30,7 +30,7 @@ func TestOnlyABusyGatewayHoldsRequestsForTheGrid(t *testing.T) {
 		for i := range 1000 {
 			r.enter(fmt.Sprint("room-", i/10), uint32(i%10+1))
 		}
-		if first, repeated := wait(false), wait(true); first != 15*time.Millisecond || repeated != 0 {
+		if first, repeated := wait(false), wait(true); first != 5*time.Millisecond || repeated != 0 {
 			t.Errorf("a busy gateway held a request for %v, and a repeated one for %v", first, repeated)
 		}
 	})
