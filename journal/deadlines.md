@@ -23,4 +23,4 @@ After all workers had stopped, all 90 rooms of a light load went to the first on
 | Balance at any fill | Every added worker would move calls that are doing well, in a fleet that is nearly idle |
 | Spread only from a worker that took over many rooms in its first seconds | Chosen. A worker that gets a part of that pile spreads it too, so late returners get their share |
 
-With four workers that returned 8 s apart, each ended with 18 to 27 of the 90 rooms, and then nothing moved. A new leader does not know of a pile, and leaves it to ordinary balance.
+With four workers that returned 8 s apart, each ended with 18 to 27 of the 90 rooms, and then nothing moved. [Bug 4620](bugs/4620-a-pile-that-was-none.md) narrowed the rule, and a new leader now finds a pile in the claims.

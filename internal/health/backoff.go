@@ -36,8 +36,9 @@ type backOff struct {
 	why    string
 	until  time.Time
 	length time.Duration
-	// emptiedFor is the symptom for which the worker gives up its rooms too, if it does.
-	emptiedFor string
+	// emptiedFor is the symptom for which the worker gives up its rooms too, if it does, and emptiedSince is when that began.
+	emptiedFor   string
+	emptiedSince time.Time
 	// followsCrash says that the last process of its name died.
 	followsCrash bool
 }
@@ -113,6 +114,9 @@ func (w *Worker) Sidelined() bool { return w.backOff.emptiedFor != "" && w.Avoid
 
 // WhySidelined is the symptom of a worker that is.
 func (w *Worker) WhySidelined() string { return w.backOff.emptiedFor }
+
+// SidelinedSince is when it became so.
+func (w *Worker) SidelinedSince() time.Time { return w.backOff.emptiedSince }
 
 // Probation is for how long the next leader should avoid a worker that loses a room now.
 func (w *Worker) Probation() time.Duration {

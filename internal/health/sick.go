@@ -78,6 +78,9 @@ func (m *Monitor) diagnose() {
 			if symptom == WhyImpaired && !w.Sidelined() {
 				w.link = linkLimit{w.work.Load(), m.now.Add(linkMemory)}
 			}
+			if !w.Sidelined() {
+				w.backOff.emptiedSince = m.now
+			}
 			w.backOff.emptiedFor = symptom
 		case symptom == WhyUnreachable:
 			m.avoid(w, symptom, MostAvoidance) // It loses its rooms one by one.

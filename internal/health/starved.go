@@ -1,10 +1,15 @@
 package health
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// StarvedFailAfter takes the place of FailAfter in a starved fleet. It leaves a takeover time to keep the promise of 2 s.
 	StarvedFailAfter = 1200 * time.Millisecond
+	// StolenFailAfter does so for a machine of whose time a hypervisor takes maxStolen. Such machines have stood still for up to 700 ms.
+	StolenFailAfter = 800 * time.Millisecond
 	// A worker is starved from this load, which leaves its loops no rest.
 	starvedLoad = 0.9
 )
@@ -39,7 +44,20 @@ func (w *Worker) starvedWithTheRest() bool {
 	return 2*starved >= others
 }
 
-// mayOnlyBeStarved reports that a suspect's silence is still short enough for a starved fleet to explain.
+// mayOnlyBeStarved reports that a suspect's silence is still short enough for a starved fleet or machine to explain.
 func (w *Worker) mayOnlyBeStarved() bool {
-	return w.Suspect() && !w.Closed && w.Silence < StarvedFailAfter && w.starvedWithTheRest() //mutant:starved-fleet
+	if !w.Suspect() || w.Closed {
+		return false
+	}
+	withTheRest := w.Silence < StarvedFailAfter && w.starvedWithTheRest() //mutant:starved-fleet
+	return withTheRest || w.Silence < StolenFailAfter && w.machineMayBeStalled()
+}
+
+// machineMayBeStalled reports that a hypervisor starves the worker's machine, and that no worker is heard from there.
+// The silence of many machines has another cause.
+func (w *Worker) machineMayBeStalled() bool {
+	heardThere := func(other *Worker) bool {
+		return other.Alive() && !other.Suspect() && !other.Missed && SameHost(&other.Observation, &w.Observation)
+	}
+	return w.Heartbeat.GetStolen() >= maxStolen && !w.monitor.ManyQuiet() && !slices.ContainsFunc(w.monitor.workers, heardThere)
 }

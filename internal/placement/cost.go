@@ -182,6 +182,7 @@ func (p *Placer) observe(now time.Time, view []health.Observation) {
 			unseen, homes = unseen.plus(w.soon.minus(need{people, w.now.cost})), homes+1
 		}
 	}
+	p.recallPiles()
 	p.unseen = unseen.times(1 / max(homes, 1))
 	p.usualCost = blend(measured, 1, max(idleLoad*capacity.cost, 1), busy.cost/max(busy.seats, 1))
 }
@@ -189,11 +190,7 @@ func (p *Placer) observe(now time.Time, view []health.Observation) {
 // take brings a worker up to date with an observation, and adds it if it is new.
 func (p *Placer) take(o health.Observation) *worker {
 	w := p.worker(o.ID)
-	isNew := w.Hello == nil
 	w.Observe(o)
-	if isNew && o.Hello != nil {
-		w.recallPile()
-	}
 	p.applyCordon(w)
 	p.followHeartbeat(w)
 	return w

@@ -58,8 +58,7 @@ func (p *Placer) recallMove(r *room, claim *logpb.Claim) {
 	if claim.GetWhy() == WhyUnreachable {
 		r.avoids, r.rescuedAt, r.rescueWait = r.previous, r.claimed, firstRescueWait
 	}
-	r.takenOver = claim.GetCause() == logpb.Claim_CAUSE_FAILED
-	if r.takenOver && !r.Ended {
-		p.stormAt = spell.Later(p.stormAt, r.claimed)
+	if claim.GetCause() == logpb.Claim_CAUSE_FAILED && !r.Ended {
+		p.stormAt, r.owner.earlierTakeovers = spell.Later(p.stormAt, r.claimed), append(r.owner.earlierTakeovers, r.claimed)
 	}
 }

@@ -55,9 +55,16 @@ func (p *Placer) occupy(r *room, to *worker) {
 	r.owner.pace.spend(p.now, r.owner.hastened(leave))
 	to.pace.spend(p.now, r.owner.hastened(arrive))
 	p.pace.spend(p.now, r.owner.hastened(p.shardTime(r)))
+	p.occupyHost(r, to)
+	if r.large() && !health.SameHost(&r.owner.Observation, &to.Observation) { // All its people are relayed for at once.
+		p.occupyHost(r, r.owner)
+	}
+}
+
+func (p *Placer) occupyHost(r *room, of *worker) {
 	var neighbours []*worker
 	for _, w := range p.workers {
-		if w.Alive() && health.SameHost(&w.Observation, &to.Observation) {
+		if w.Alive() && health.SameHost(&w.Observation, &of.Observation) {
 			neighbours = append(neighbours, w)
 		}
 	}

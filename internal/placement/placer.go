@@ -97,6 +97,9 @@ type Placer struct {
 	unassigned map[*room]struct{}
 	// quarantine holds the rooms that keep killing their owners.
 	quarantine map[*room]struct{}
+	// accused has those that seem to, and since when. RecentDeaths has the times of the last deaths.
+	accused      map[*room]time.Time
+	recentDeaths []time.Time
 
 	// cordons is sorted.
 	cordons []uint64
@@ -140,6 +143,7 @@ func New(now time.Time, table *roomlog.Table, outage time.Duration) *Placer {
 		rooms:      make(map[string]*room, table.Len()),
 		unassigned: map[*room]struct{}{},
 		quarantine: map[*room]struct{}{},
+		accused:    map[*room]time.Time{},
 		usualCost:  1,
 	}
 	p.Health = health.NewMonitor(now, outage, capacity{p})
@@ -177,6 +181,7 @@ func (p *Placer) Step(now time.Time, view []health.Observation, quorum int) Plan
 	for _, v := range p.plan.Verdicts {
 		p.heed(v)
 	}
+	p.judgeAccused()
 	p.keepReserve()
 	p.keepLoans()
 	p.rehome()
@@ -352,10 +357,10 @@ func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) 
 		move.Released = p.now.Sub(r.releasedAt)
 	}
 	p.plan.Moves = append(p.plan.Moves, move)
-	r.previous, r.takenOver = r.owner, cause == logpb.Claim_CAUSE_FAILED
+	r.previous = r.owner
 	p.remember(r, why, p.now)
-	if r.takenOver {
-		to.noteTakeover(p.now)
+	if cause == logpb.Claim_CAUSE_FAILED {
+		p.noteTakeover(to, p.now)
 	}
 	p.assign(r, to)
 	p.passOnStandbys(r)

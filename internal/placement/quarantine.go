@@ -26,6 +26,9 @@ const (
 	// There a takeover also makes its successors the busiest, so a room meets the next death up to this many times as often as others do.
 	smallFleetBias = 1.5
 
+	// A mass loss looks at first like one room's doing, and shows in the deaths of the next hearingTime.
+	hearingTime = 200 * time.Millisecond
+
 	firstBackoff = 50 * time.Millisecond
 	maxBackoff   = time.Minute
 	// usefulRun is how long an owner must last for the room's people to have had a call from it.
@@ -113,9 +116,10 @@ func (p *Placer) uncountCrash(w *worker) {
 			continue
 		}
 		r.streak, r.quickCrashes, r.chance = r.streak-1, max(r.quickCrashes-1, 0), r.chance/c.odds
-		if r.quarantined && r.streak < quarantineCrashes {
+		if _, accused := p.accused[r]; (accused || r.quarantined) && r.streak < quarantineCrashes {
 			p.change(r, func() { r.quarantined, r.notBefore = false, time.Time{} })
 			delete(p.quarantine, r)
+			delete(p.accused, r)
 		}
 	}
 	w.countedCrashes = nil
@@ -124,6 +128,7 @@ func (p *Placer) uncountCrash(w *worker) {
 // blameDeath counts a worker's death against its rooms. Most were only unlucky,
 // and must not wait for their next owner.
 func (p *Placer) blameDeath(w *worker, fleet int) {
+	p.recentDeaths = append(p.lastDeaths(), p.now)
 	p.deaths += float64(len(w.rooms)) / float64(max(len(p.rooms), 1))
 	longest, ties := 0, 0
 	for _, r := range w.rooms {
@@ -152,7 +157,35 @@ func (p *Placer) blameDeath(w *worker, fleet int) {
 		alone := r.streak == longest && ties == 1
 		beyondChance := r.chance < quarantineChance && (fleet >= fleetForChance || r.streak >= smallFleetStreak)
 		culprit := alone && (r.quickCrashes >= quarantineCrashes || beyondChance)
-		if r.quarantined || r.quickCrashes >= maxQuickCrashes || culprit {
+		accused := r.quickCrashes >= maxQuickCrashes || culprit
+		// One that may be among several culprits sits out the next deaths, whatever their cause.
+		amongSeveral := r.quickCrashes >= quarantineCrashes && !r.useful && p.missedDeaths(r)
+		if r.quickCrashes > 1 && (accused || amongSeveral || r.quarantined) {
+			r.backOff(p.now)
+		}
+		if accused && !r.quarantined {
+			p.accused[r] = p.now
+		}
+	}
+}
+
+// missedDeaths reports that more workers have just died than the room can have killed.
+func (p *Placer) missedDeaths(r *room) bool { return len(p.lastDeaths()) > r.quickCrashes }
+
+// lastDeaths returns the times of those within crashLoopWindow.
+func (p *Placer) lastDeaths() []time.Time {
+	first, _ := slices.BinarySearchFunc(p.recentDeaths, p.now.Add(-crashLoopWindow), time.Time.Compare)
+	return p.recentDeaths[first:]
+}
+
+// judgeAccused quarantines the rooms that explain all the recent deaths. It waits for hearingTime while a room is held back anyway.
+func (p *Placer) judgeAccused() {
+	for _, r := range slices.SortedFunc(maps.Keys(p.accused), largestFirst) {
+		if heldBack := p.now.Before(r.notBefore) && !r.useful; heldBack && p.now.Sub(p.accused[r]) < hearingTime {
+			continue
+		}
+		delete(p.accused, r)
+		if p.rooms[r.name] == r && !p.missedDeaths(r) {
 			p.startQuarantine(r)
 		}
 	}
@@ -184,9 +217,6 @@ func (p *Placer) countCrash(r *room) {
 }
 
 func (p *Placer) startQuarantine(r *room) {
-	if r.quickCrashes > 1 {
-		r.backOff(p.now)
-	}
 	if !r.quarantined {
 		p.change(r, func() { r.quarantined = true })
 		p.quarantine[r] = struct{}{}

@@ -51,9 +51,8 @@ type room struct {
 	claimed    time.Time
 	released   bool
 	releasedAt time.Time
-	// previous had the room before its owner, and is nil if the placer does not know it. TakenOver means that it failed.
-	previous  *worker
-	takenOver bool
+	// previous had the room before its owner, and is nil if the placer does not know it.
+	previous *worker
 	// preloaded is the successor that was asked to load the room when its owner became a suspect.
 	preloaded *worker
 	standbys
