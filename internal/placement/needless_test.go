@@ -9,10 +9,10 @@ import (
 	"github.com/lanternwork/lantern/internal/health"
 )
 
-// peopleMoved sums the sizes of the rooms that have moved for a reason.
-func (f *fleet) peopleMoved(why string) (people int) {
+// peopleBalanced sums the sizes of the rooms that have moved for balance.
+func (f *fleet) peopleBalanced() (people int) {
 	for _, move := range f.moves {
-		if move.Why == why {
+		if move.Why == WhyBalance {
 			people += f.sizes[move.Room]
 		}
 	}
@@ -43,7 +43,7 @@ func TestAYoungWorkerThatTakesItsShareOfATakeoverHasNoPile(t *testing.T) {
 	taken := len(slices.DeleteFunc(slices.Clone(f.moves), func(m timedMove) bool { return m.To.GetId() != young.id() }))
 	f.add()
 	f.run(20 * time.Second)
-	if moved := f.peopleMoved(WhyBalance); taken < pileRooms || moved > 0 {
+	if moved := f.peopleBalanced(); taken < pileRooms || moved > 0 {
 		t.Errorf("the young worker took over %d rooms, and then %d people moved in a fleet that is all but idle", taken, moved)
 	}
 }
@@ -67,7 +67,7 @@ func TestAWorkerThatIsShortOfCPUShedsTheRoomsThatUseIt(t *testing.T) {
 		f.costs[fmt.Sprint("busy-", i)] = 0.005
 	}
 	f.run(20 * time.Second)
-	if moved := f.peopleMoved(WhyBalance); hot.load >= hotFill || moved > 80 {
+	if moved := f.peopleBalanced(); hot.load >= hotFill || moved > 80 {
 		t.Errorf("%d people moved, and the worker's load is %.2f", moved, hot.load)
 	}
 }
@@ -107,7 +107,7 @@ func TestLargeRoomsThatATakeoverHasBroughtTogetherStayWhileThereIsSpace(t *testi
 		f.plant(other, fmt.Sprint("small-", i), 40)
 	}
 	f.run(time.Minute)
-	if moved := f.peopleMoved(WhyBalance); moved > 0 {
+	if moved := f.peopleBalanced(); moved > 0 {
 		t.Errorf("%d people moved", moved)
 	}
 }

@@ -128,6 +128,8 @@ type Placer struct {
 	unseen need
 	// stormAt is when a worker last failed with people on it, and massLossAt when one did so among many.
 	stormAt, massLossAt time.Time
+	// disturbedAt is when a gateway was last lost, or a commit was slow.
+	disturbedAt time.Time
 	// gatewaySilent is when a gateway that may still have people was last heard, or zero.
 	gatewaySilent time.Time
 	// lastDrain is when a worker was last seen draining.

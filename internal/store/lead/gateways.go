@@ -35,6 +35,9 @@ func (t *Term) witnesses(gateway *Peer) bool {
 // machine is gone has an open link for a while yet, and must not block a verdict.
 func (t *Term) heardGateways() []string {
 	d := &t.directory
+	if slices.ContainsFunc(d.gateways, (*Peer).gone) { // Its people are dialling the others.
+		t.Placer.Disturb(t.now)
+	}
 	d.gateways = slices.DeleteFunc(d.gateways, (*Peer).gone)
 	var own, visitors []string
 	for _, gateway := range d.gateways {
