@@ -51,10 +51,12 @@ func conduct(ctx context.Context, cfg Config, own *share.Share, report *Report) 
 }
 
 func (c *coordinator) run(own *share.Share, report *Report) error {
+	playing, stopPlaying := context.WithCancel(c.ctx)
+	defer stopPlaying()
 	for _, m := range c.members {
 		go c.watch(m)
 		if !m.dispensable {
-			go c.expectAnswers(m)
+			go c.expectAnswers(playing, m)
 		}
 	}
 	unsettled, err := c.warmUp(own)
@@ -67,6 +69,7 @@ func (c *coordinator) run(own *share.Share, report *Report) error {
 	faults := newInjector(c, own.Cluster())
 	c.stopwatch.enter("play")
 	c.play(faults)
+	stopPlaying()
 	if err := c.judge(own.Cluster(), faults, report); err != nil {
 		return err
 	}
@@ -84,9 +87,9 @@ func (c *coordinator) watch(m *member) {
 	}
 }
 
-// expectAnswers fails the run when a host falls silent.
-func (c *coordinator) expectAnswers(m *member) {
-	if err := m.keepsAnswering(c.ctx); err != nil {
+// expectAnswers fails the run when a host falls silent before ctx ends.
+func (c *coordinator) expectAnswers(ctx context.Context, m *member) {
+	if err := m.keepsAnswering(ctx, lostAfter); err != nil {
 		m.lost.Store(true)
 		c.fail(err)
 	}

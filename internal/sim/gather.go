@@ -49,9 +49,9 @@ func newMember(conn net.Conn) *member {
 func (m *member) hangUp() { _ = m.line.Load().Close() }
 
 // keepsAnswering pings the share until ctx ends, and returns an error if it falls silent.
-func (m *member) keepsAnswering(ctx context.Context) error {
-	for share.Sleep(ctx, time.Second) {
-		if !m.answers(ctx, lostAfter) && ctx.Err() == nil {
+func (m *member) keepsAnswering(ctx context.Context, within time.Duration) error {
+	for more := true; more; more = share.Sleep(ctx, time.Second) {
+		if !m.answers(ctx, within) && ctx.Err() == nil {
 			return m.silence()
 		}
 	}

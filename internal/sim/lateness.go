@@ -42,11 +42,22 @@ func (e evidence) lateness(clients int, workerHosts []int) check.Lateness {
 	late := check.Lateness{Clients: e.hosts[clients].Clients, Workers: map[string]check.WorkerLateness{}}
 	for _, index := range workerHosts {
 		silences, delays := e.path(clients, index)
-		for name, own := range e.hosts[index].Workers {
-			late.Workers[name] = check.WorkerLateness{Cores: e.unplanned(name, own...), Path: e.unplanned(name, silences)[0], Delays: delays}
+		first := ""
+		for name, cores := range e.hosts[index].Workers {
+			own := check.WorkerLateness{Cores: e.unplanned(name, cores...), Path: e.unplanned(name, silences)[0], Delays: delays}
+			if first == "" {
+				first = name
+			} else if sameStops(own, late.Workers[first]) {
+				own = check.WorkerLateness{SameAs: first}
+			}
+			late.Workers[name] = own
 		}
 	}
 	return late
+}
+
+func sameStops(a, b check.WorkerLateness) bool {
+	return slices.Equal(a.Path, b.Path) && slices.EqualFunc(a.Cores, b.Cores, slices.Equal)
 }
 
 // everywhere returns the times in which every core of every host stood still.
@@ -64,7 +75,7 @@ func (e evidence) path(a, b int) (silences []check.Span, delays check.Delays) {
 	silences = covered(1, slices.Concat(e.hosts[a].Silences[b], e.hosts[b].Silences[a]))
 	measured := sum(e.hosts[a].Delays[b], e.hosts[b].Delays[a])
 	queues := measured.Over(1)
-	troubles := covered(1, slices.Concat(silences, queues))
+	troubled, silent := stretches(covered(1, slices.Concat(silences, queues))), stretches(silences)
 	surged := func(at time.Duration, calm check.Span) bool {
 		before := check.Span{From: at - time.Second, To: at}
 		return slices.ContainsFunc([]int{a, b}, func(host int) bool {
@@ -73,7 +84,7 @@ func (e evidence) path(a, b int) (silences []check.Span, delays check.Delays) {
 	}
 	// A delay that never ends may be a clock's doing.
 	for _, queue := range queues {
-		calm := lastCalm(troubles, queue.From-time.Second)
+		calm := lastCalm(troubled, queue.From-time.Second)
 		for ; len(measured) > 0 && measured[0].At <= queue.To; measured = measured[1:] {
 			d := measured[0]
 			if surged(d.At, calm) {
@@ -82,7 +93,7 @@ func (e evidence) path(a, b int) (silences []check.Span, delays check.Delays) {
 			delays = append(delays, d)
 		}
 	}
-	innocent := slices.DeleteFunc(slices.Clone(silences), func(s check.Span) bool { return surged(s.From, lastCalm(silences, s.From-time.Second)) })
+	innocent := slices.DeleteFunc(slices.Clone(silences), func(s check.Span) bool { return surged(s.From, lastCalm(silent, s.From-time.Second)) })
 	return covered(1, slices.Concat(innocent, delays.Unusable())), delays
 }
 
@@ -95,12 +106,26 @@ func sum(there, back check.Delays) (both check.Delays) {
 	return slices.CompactFunc(both, func(a, b check.Delay) bool { return a.By == b.By })
 }
 
-// lastCalm returns the last second before a moment that came a second or more after any silence, and had none itself.
-func lastCalm(silences []check.Span, before time.Duration) check.Span {
-	for _, s := range slices.Backward(silences) {
-		if s.From < before && s.To > before-2*time.Second {
-			before = s.From
+// calmBetween is how long a time between two silences must be to hold a calm second, a second after the first.
+const calmBetween = 2 * time.Second
+
+// stretches joins the silences, which are in order, that have no calm between them.
+func stretches(silences []check.Span) (joined []check.Span) {
+	for _, s := range silences {
+		if last := len(joined) - 1; last >= 0 && s.From-joined[last].To < calmBetween {
+			joined[last].To = s.To
+		} else {
+			joined = append(joined, s)
 		}
+	}
+	return joined
+}
+
+// lastCalm returns the last second before a moment that came a second or more after any stretch of silences, and had none itself.
+func lastCalm(stretches []check.Span, before time.Duration) check.Span {
+	next := sort.Search(len(stretches), func(i int) bool { return stretches[i].From >= before })
+	if next > 0 && before-stretches[next-1].To < calmBetween {
+		before = stretches[next-1].From
 	}
 	return check.Span{From: before - time.Second, To: before}
 }

@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"bytes"
+	"encoding/gob"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -65,4 +68,30 @@ func traffic(doubledFrom time.Duration) (samples []share.Traffic) {
 		}
 	}
 	return samples
+}
+
+// BenchmarkLatenessOnNoisyHosts is what host 0 does for one host of clients, whose paths to 12 hosts of three workers are silent ten times a second.
+func BenchmarkLatenessOnNoisyHosts(b *testing.B) {
+	var stops []check.Span
+	var delays check.Delays
+	for at := time.Duration(0); at < 240*time.Second; at += 100 * time.Millisecond {
+		stops = append(stops, check.Span{From: at, To: at + 25*time.Millisecond})
+		delays = append(delays, check.Delay{At: at, By: 20 * time.Millisecond}, check.Delay{At: at + 30*time.Millisecond})
+	}
+	measured, hosts := evidence{hosts: []share.Controls{{}}}, []int{}
+	for host := 1; host <= 12; host++ {
+		own := share.Controls{Workers: map[string]check.Cores{}, Silences: map[int][]check.Span{0: stops}, Delays: map[int]check.Delays{0: delays}}
+		for i := range 3 {
+			own.Workers[fmt.Sprint("w", 3*host+i)] = check.Cores{stops, stops}
+		}
+		measured.hosts, hosts = append(measured.hosts, own), append(hosts, host)
+	}
+	var sent bytes.Buffer
+	for b.Loop() {
+		sent.Reset()
+		if err := gob.NewEncoder(&sent).Encode(measured.lateness(0, hosts)); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(sent.Len())/1e6, "MB")
 }

@@ -14,10 +14,12 @@ import (
 	"github.com/lanternwork/lantern/internal/sim/share"
 )
 
-// hurriedStep is how long a host may take over each step of the verdict, once the run has been interrupted.
-const hurriedStep = 5 * time.Second
-
-var errTooSlow = fmt.Errorf("it took over %v after the interruption", hurriedStep)
+const (
+	// longestStep is how long a host may take over each step of the verdict.
+	longestStep = 2 * time.Minute
+	// These take the place of longestStep and lostAfter once the run has been interrupted.
+	hurriedStep, hurriedSilence = 20 * time.Second, 5 * time.Second
+)
 
 // inquiry gathers the shares' records into the report. It goes on without those that fail,
 // so that a run which was cut short still has its figures.
@@ -40,10 +42,14 @@ func (c *coordinator) judge(servers *cluster.Cluster, faults *injector, report *
 	defer done()
 	q := c.newInquiry(asking, report)
 
+	// The later steps send megabytes, and a ping would wait behind those.
+	attending, stopAttending := context.WithCancel(asking)
+	q.attend(attending)
 	inquire[share.Nothing](q, "Stop", toAll(share.Nothing{}))
 	c.stopwatch.enter("read_back")
 	c.tell("reading the logs back")
 	usages := q.audit()
+	stopAttending()
 	c.stopwatch.enter("judge")
 	c.tell("judging")
 	timeline := faults.timeline()
@@ -72,16 +78,28 @@ func (c *coordinator) newInquiry(ctx context.Context, report *Report) *inquiry {
 		if m.lost.Load() {
 			giveUp(m.silence())
 		}
-		go func() { giveUp(m.keepsAnswering(line)) }()
+	}
+	return q
+}
+
+// attend gives up the hosts that fall silent, and passes an interruption on to all, until ctx ends.
+func (q *inquiry) attend(ctx context.Context) {
+	for i, m := range q.members {
+		expectAnswers := func(within time.Duration) {
+			if err := m.keepsAnswering(ctx, within); err != nil {
+				q.giveUp[i](err)
+			}
+		}
+		go expectAnswers(lostAfter)
 		go func() {
 			select {
-			case <-c.interrupted.Done():
-				_, _ = call[share.Nothing](line, m, "Interrupt", share.Nothing{}) // The next step finds a line that has failed.
-			case <-line.Done():
+			case <-q.interrupted.Done():
+				go expectAnswers(hurriedSilence)
+				_, _ = call[share.Nothing](ctx, m, "Interrupt", share.Nothing{}) // The next step finds a line that has failed.
+			case <-ctx.Done():
 			}
 		}()
 	}
-	return q
 }
 
 // audit has the logs read back, and returns each host's usage.
@@ -161,7 +179,8 @@ func inquire[Reply any](q *inquiry, method string, argument func(host int) any) 
 			own := argument(i)
 			step, done := share.Outlast(q.interrupted, hurriedStep)
 			defer done()
-			defer context.AfterFunc(step, func() { q.giveUp[i](errTooSlow) })()
+			defer time.AfterFunc(longestStep, done).Stop()
+			defer context.AfterFunc(step, func() { q.giveUp[i](fmt.Errorf("host %d took too long over %s", i, method)) })()
 			replies[i], failures[i] = call[Reply](q.lines[i], m, method, own)
 		})
 	}

@@ -10,7 +10,13 @@ The last reads are paced by the store alone and take 30 s at most, and the clien
 **Tests.** `TestFaultsOfARunThatIsCutShortLeaveItsReport` interrupts, kills and freezes a second host. `share.TestTheLastReadsEndInTimeAndSayWhatTheyLeftOut` plays the reads in virtual time. A stuck upgrade takes the same path, and has no test of its own.
 `TestAllHostsTogetherKeepToTheBudget` now holds the reads to the simulator's budget only until the record is closed. A model that had not written the change checked that.
 
+**Gain.** One cell's logs were read back in 5 and 7 s, and in 11 s with twice the people. Before, reading and judging together took 14 s in one run.
+
+Judging grew with the square of a path's silences, all on host 0, which also sent each host the same evidence for each worker of a machine. `BenchmarkLatenessOnNoisyHosts` plays one host of a noisy fleet. In three turns it took 174 to 185 ms and 5.8 MB before, and 41 to 43 ms and 1.9 MB after. A fleet has 140 such hosts.
+
 **Cost.** Host 0 pings each host once a second.
+
+**What failed.** We first gave each host 5 s for each step after an interruption. Judging then took 12 s in an overloaded cell, which would have lost its people. Pings cannot stand in for that limit either, since they wait behind the evidence.
 
 **Weighed and left.**
 

@@ -37,6 +37,8 @@ type WorkerLateness struct {
 	Cores  Cores
 	Path   []Span
 	Delays Delays
+	// SameAs, if set, names a worker that has all of these for it. Host 0 would otherwise send them for each worker of a host.
+	SameAs string
 }
 
 // Cores has the standstills of each core that a process may run on.
@@ -79,7 +81,10 @@ func (l Lateness) shifted(start time.Duration) Lateness {
 	}
 	moved := Lateness{Clients: shiftAll(l.Clients), Everywhere: shift(l.Everywhere, start)}
 	for name, w := range l.Workers {
-		put(&moved.Workers, name, WorkerLateness{shiftAll(w.Cores), shift(w.Path, start), w.Delays.shifted(start)})
+		if w.SameAs != "" {
+			w = l.Workers[w.SameAs]
+		}
+		put(&moved.Workers, name, WorkerLateness{Cores: shiftAll(w.Cores), Path: shift(w.Path, start), Delays: w.Delays.shifted(start)})
 	}
 	return moved
 }

@@ -65,6 +65,11 @@ func TestOnlyHerOwnPathAndCoresAreDiscounted(t *testing.T) {
 			s.firstWorkerLate(check.WorkerLateness{Path: s.ahead(0, 150*ms), Cores: check.Cores{s.ahead(150*ms, 150*ms)}})
 			freeze(s, 500*ms)
 		}},
+		"the same, as it was sent for another worker of that host": {gap, 0, 1, 0, func(s *stage) {
+			s.firstWorkerLate(check.WorkerLateness{SameAs: "w7"})
+			s.timeline.Late.Workers["w7"] = check.WorkerLateness{Path: s.ahead(0, 150*ms), Cores: check.Cores{s.ahead(150*ms, 150*ms)}}
+			freeze(s, 500*ms)
+		}},
 		"both at once": {gap, 1, 1, 1, func(s *stage) {
 			s.firstWorkerLate(check.WorkerLateness{Path: s.ahead(0, 150*ms), Cores: check.Cores{s.ahead(0, 150*ms)}})
 			freeze(s, 500*ms)

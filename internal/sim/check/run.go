@@ -128,8 +128,7 @@ func (r *Run) Judge(timeline Timeline) *Summary {
 	timeline = timeline.shifted(r.Measured().From)
 	summary := r.judge(timeline)
 	timeline.Late = Lateness{}
-	raw := r.judge(timeline)
-	summary.Raw = &Summary{Groups: raw.Groups, Findings: raw.Findings, Misjudged: raw.Misjudged}
+	summary.Raw = r.judge(timeline).forCounting()
 	return summary
 }
 
