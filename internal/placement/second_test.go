@@ -135,3 +135,36 @@ func TestSecondStandbysReturnToAThirdZone(t *testing.T) {
 		t.Errorf("%d more standbys were named", f.standbyChanges-changes)
 	}
 }
+
+// Bug 4602. The standbys were named while the first zone was away, so those of the second are all in the third.
+func TestAZoneThatIsLostJustAfterAnothersReturnGoesToItsStandbys(t *testing.T) {
+	f := laidOut(t, 9, 1, 3)
+	f.populate(1000, 13)
+	f.settleAt(0.1 / testCapacity)
+	cutOff := func(away bool) {
+		for _, m := range f.members[:3] {
+			m.cutOff(away)
+			m.unlinked = away
+		}
+	}
+	cutOff(true)
+	f.run(15 * time.Second)
+	cutOff(false)
+	f.run(time.Second)
+	firsts, seconds, before := maps.Clone(f.standbys), maps.Clone(f.seconds), len(f.moves)
+	for _, m := range f.members[3:6] {
+		f.kill(m)
+	}
+	f.emptied(f.members[3:6]...)
+	for _, move := range f.moves[before:] {
+		if to := f.members[move.To.GetId()-1]; to != firsts[move.Room].member && to != seconds[move.Room].member {
+			t.Fatalf("%s went to worker %d, with which nobody has a pair", move.Room, to.id())
+		}
+	}
+	f.run(time.Minute)
+	for m, people := range f.people() {
+		if people > testCapacity {
+			t.Errorf("worker %d still has %d people", m.id(), people)
+		}
+	}
+}

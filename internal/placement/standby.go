@@ -335,7 +335,7 @@ func (p *Placer) unavoidableFlaws() unavoidable {
 // readyStandby returns a room's standby if that can take the room now, and else nil.
 // One that is avoided will do, since it would have been replaced if there were a better one.
 func (p *Placer) readyStandby(r *room) *worker {
-	if p.canTake(r.standby, r) && r.standby.serving() {
+	if p.canTake(r.standby, r) && r.standby.fits(r.present()) && r.standby.serving() {
 		return r.standby
 	}
 	return nil
@@ -348,17 +348,20 @@ func (p *Placer) pairedWorker(r *room) *worker {
 	if p.onlySecondPaired(r) {
 		slices.Reverse(paired)
 	}
-	for _, w := range paired {
+	paired = slices.DeleteFunc(paired, func(w *worker) bool {
 		if !p.canTake(w, r) {
-			continue
+			return true
 		}
 		// One that drains will pass the room on with no gap, unless it has a deadline.
 		passesOn := w.Heartbeat.GetStopWithinMs() == 0 //mutant:draining-standby
-		if w.serving() || passesOn {
-			return w
-		}
+		return !w.serving() && !passesOn
+	})
+	if len(paired) == 0 {
+		return nil
 	}
-	return nil
+	// Seats only guide placement. Balance evens them out with no gap, and any other worker would cost everybody a restart of ICE.
+	hasSeats := slices.IndexFunc(paired, func(w *worker) bool { return w.fits(r.present()) })
+	return paired[max(hasSeats, 0)]
 }
 
 func (p *Placer) canTake(w *worker, r *room) bool {
@@ -368,7 +371,6 @@ func (p *Placer) canTake(w *worker, r *room) bool {
 	// A suspicion mostly passes in a moment, and without gateways the clients would find no other worker.
 	awaited := p.Health.NoGateways() && w.Suspect() && w.Heard()
 	quarantined := r.quarantined && w.now.seats > 0 || w.quarantined > 0
-	full := w.overloadedBy(r) || !w.fits(r.present())
 	outOfReach := !w.Reachable() && !awaited
-	return !outOfReach && !quarantined && !full
+	return !outOfReach && !quarantined && !w.overloadedBy(r)
 }
