@@ -12,8 +12,9 @@ import (
 const (
 	// longFanOut is the number of recipients that take longer than waking a thread.
 	longFanOut = 128
-	// With maxInbox messages waiting, the link waits for the room, and so the worker for the link.
-	maxInbox = 256
+	// With maxInbox bytes waiting, the link waits for the room, and so the worker for the link. A room hears messages
+	// about as fast as a link decodes them, so that takes a starved gateway. Each counts as messageCost more than its list and event.
+	maxInbox, messageCost = 8 << 20, 2 << 10
 )
 
 // channel is a [session.Channel]. It belongs to one connection of a worker's link, so
@@ -25,9 +26,9 @@ type channel struct {
 	id     uint64
 
 	mu sync.Mutex
-	// inbox has the worker's messages that the room has yet to hear. While helped is set, a goroutine sees to them.
-	inbox  []*clusterpb.FromWorker
-	helped bool
+	// inbox has the worker's messages that the room has yet to hear, and size their bytes. If there are any, the room's mail has an action that takes them.
+	inbox []*clusterpb.FromWorker
+	size  int
 }
 
 // subscribe returns nil if the link is down. If its first dial is under way, the room is told when that succeeds.
@@ -42,6 +43,7 @@ func (w *worker) subscribe(r *localRoom) session.Channel {
 	}
 	c := &channel{room: r, worker: w, conn: w.conn}
 	c.id = w.listenLocked(c)
+	r.addChannel(c)
 	return c
 }
 
@@ -72,7 +74,11 @@ func (c *channel) Open() uint64 {
 }
 
 func (c *channel) Forget(number uint64) { c.worker.forget(number) }
-func (c *channel) Close()               { c.worker.forget(c.id) }
+
+func (c *channel) Close() {
+	c.room.removeChannel(c)
+	c.worker.forget(c.id)
+}
 
 func (c *channel) Reach(number uint64, participant uint32, lost bool) {
 	w := c.worker
@@ -90,44 +96,32 @@ func (c *channel) hear(m *clusterpb.FromWorker) {
 	if m.GetDelivery() != nil {
 		deliveries.Add(float64(len(m.GetSessions())))
 	}
+	const numberSize = 8
 	c.mu.Lock()
-	c.inbox = append(c.inbox, m)
-	helped, full := c.helped, len(c.inbox) >= maxInbox
-	long := m.GetWelcomes() != nil || len(m.GetSessions()) >= longFanOut
-	c.helped = helped || long
+	c.inbox, c.size = append(c.inbox, m), c.size+messageCost+numberSize*len(m.GetSessions())+len(m.GetDelivery().GetEvent())
+	first, full := len(c.inbox) == 1, c.size >= maxInbox
 	c.mu.Unlock()
 	switch {
-	case !helped && long:
-		go c.help()
-	case !helped || full:
-		c.emptyInbox()
+	case full:
+		c.room.do(c.emptyInbox)
+	case !first:
+	case m.GetWelcomes() != nil || len(m.GetSessions()) >= longFanOut:
+		c.room.turns.delegate(0, func() { c.room.run(c.emptyInbox) })
+	default:
+		c.room.post(c.emptyInbox)
 	}
 }
 
-func (c *channel) help() {
-	for more := true; more; {
-		c.emptyInbox()
-		c.mu.Lock()
-		more = len(c.inbox) > 0
-		c.helped = more
-		c.mu.Unlock()
-	}
-}
-
-// emptyInbox takes the messages under the room's lock, which keeps them in order.
-func (c *channel) emptyInbox() {
-	c.room.do(func(now time.Time, sessions *session.Room) {
-		c.mu.Lock()
-		messages := c.inbox
-		c.inbox = nil
-		c.mu.Unlock()
-		sessions.Hear(now, messages...)
-	})
+func (c *channel) emptyInbox(now time.Time, sessions *session.Room) {
+	c.mu.Lock()
+	messages := c.inbox
+	c.inbox, c.size = nil, 0
+	c.mu.Unlock()
+	sessions.Hear(now, messages...)
 }
 
 func (c *channel) linkLost(number uint64) {
 	if number == c.id {
-		c.emptyInbox() // A room's last events may be waiting there.
-		c.room.do(func(now time.Time, sessions *session.Room) { sessions.LinkLost(now, c) })
+		c.room.post(func(now time.Time, sessions *session.Room) { sessions.LinkLost(now, c) })
 	}
 }

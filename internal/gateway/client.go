@@ -86,7 +86,7 @@ func (g *gateway) accept(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	accepted := time.Now()
-	s, err := socket.Accept(w, r)
+	s, err := socket.Accept(w, r, &g.sockets)
 	if err != nil {
 		g.connections.forget(connOf(r))
 		return
@@ -112,6 +112,7 @@ func (c *client) Receive(message []byte) (pause time.Duration) {
 		if problem == nil {
 			pause = c.g.clients.senders.admit(c, name, hello)
 			if pause == 0 {
+				c.Join(name)
 				problem = c.enter(name, hello, c)
 			}
 		}
@@ -125,10 +126,10 @@ func (c *client) Receive(message []byte) (pause time.Duration) {
 			c.answer(r, m.GetPing())
 		}
 	case m.GetGoodbye() != nil:
-		r.do(func(now time.Time, _ *session.Room) { c.session.NoteGoodbye(now, m.GetGoodbye()) })
+		r.post(func(now time.Time, _ *session.Room) { c.session.NoteGoodbye(now, m.GetGoodbye()) })
 		pause = c.sender.delay(time.Now(), len(message))
 	default:
-		r.do(func(now time.Time, _ *session.Room) { pause = c.admit(now, m, len(message)) })
+		pause = c.admit(r, m, len(message))
 	}
 	if r != nil {
 		c.notePosition(r, m.GetPosition())
@@ -141,11 +142,11 @@ func (c *client) answer(r *localRoom, ping *signalpb.Ping) {
 	pong := &signalpb.Ping{Nonce: ping.GetNonce()}
 	c.Queue(session.Encode(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Pong{Pong: pong}}))
 	c.Flush()
-	if ping.GetChecks() == nil {
+	if ping.GetChecks() == nil || r.turns.full() {
 		return
 	}
 	report := &signalpb.ClientMessage_Report{Report: &signalpb.Report{Checks: ping.GetChecks()}}
-	r.do(func(time.Time, *session.Room) {
+	r.postMessage(proto.Size(ping), func(time.Time, *session.Room) {
 		if !c.session.Congested() {
 			c.session.Receive(&signalpb.ClientMessage{Kind: report})
 		}
@@ -158,7 +159,7 @@ func (c *client) notePosition(r *localRoom, position uint64) {
 		return
 	}
 	c.positionDue = now.Add(positionEvery)
-	r.do(func(time.Time, *session.Room) { c.session.HasRead(position) })
+	r.post(func(time.Time, *session.Room) { c.session.HasRead(position) })
 }
 
 func (c *client) Reject(err error) {
@@ -197,7 +198,7 @@ func (c *client) sweep(grace time.Duration) {
 // reason, since a client gives up on most of those, and its page may only have been blocked.
 func (c *client) evict(why string) {
 	if r := c.room.Load(); r != nil {
-		r.do(func(now time.Time, _ *session.Room) { c.session.Evict(now, why) })
+		r.post(func(now time.Time, _ *session.Room) { c.session.Evict(now, why) })
 	} else {
 		c.End(nil)
 	}
@@ -206,7 +207,7 @@ func (c *client) evict(why string) {
 // end closes the connection, with a reason unless that is nil.
 func (c *client) end(reason *signalpb.Error) {
 	if r := c.room.Load(); r != nil {
-		r.do(func(time.Time, *session.Room) { c.session.End(reason) })
+		r.post(func(time.Time, *session.Room) { c.session.End(reason) })
 	} else {
 		c.End(session.Goodbye(reason))
 	}

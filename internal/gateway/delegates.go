@@ -5,6 +5,8 @@ import (
 	"syscall"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/gateway/delegate"
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/tcp"
@@ -47,21 +49,22 @@ func sinceRequest(r *http.Request) time.Duration {
 }
 
 func (d delegated) Send(m *signalpb.ClientMessage) {
-	d.client.room.Load().do(func(now time.Time, _ *session.Room) {
-		if m.GetLossy() != nil {
-			d.client.admitLossy(now, m)
-		} else {
-			d.client.session.Receive(m)
-		}
-	})
+	c, r := d.client, d.client.room.Load()
+	if m.GetLossy() != nil {
+		c.admitLossy(r, m)
+	} else {
+		r.postMessage(proto.Size(m), func(time.Time, *session.Room) { c.session.Receive(m) })
+	}
 }
 
 func (d delegated) SendDTLS(epoch uint64, m *clusterpb.Dtls) {
-	d.client.room.Load().do(func(time.Time, *session.Room) { d.client.session.SendDTLS(epoch, m) })
+	if r := d.client.room.Load(); m.GetDatagram() == nil || !r.turns.full() {
+		r.postMessage(len(m.GetDatagram()), func(time.Time, *session.Room) { d.client.session.SendDTLS(epoch, m) })
+	}
 }
 
 func (d delegated) HasRead(position uint64) {
-	d.client.room.Load().do(func(time.Time, *session.Room) { d.client.session.HasRead(position) })
+	d.client.room.Load().post(func(time.Time, *session.Room) { d.client.session.HasRead(position) })
 }
 
 func (d delegated) Charge(size int) time.Duration {

@@ -81,3 +81,19 @@ func (s jammedStream) Wake(priority tick.Priority) {
 		time.AfterFunc(s.delay, func() { s.Stream.Wake(priority) })
 	}
 }
+
+// WithRoomLocks sends a function that takes a room's lock, and returns one that lets it go.
+func WithRoomLocks(to chan<- func(room string) (unlock func())) func(*Config) {
+	return func(cfg *Config) {
+		cfg.started = func(g *gateway) {
+			to <- func(name string) func() {
+				r, _, _ := g.rooms.acquire(name)
+				r.turns.lock.Lock()
+				return func() {
+					r.turns.lock.Unlock()
+					g.rooms.release(r)
+				}
+			}
+		}
+	}
+}

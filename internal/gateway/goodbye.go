@@ -53,34 +53,31 @@ func (g *gateway) takeBeacon(w http.ResponseWriter, r *http.Request) {
 // gateway first asks for its leave. A page that is closed during a handoff or an outage cannot wait to do that itself.
 // A beacon's goodbye is noted under the same lock, so that two beacons never take each other for the one that asks.
 func (c *client) leaveRoom(r *localRoom, beacon *signalpb.Goodbye) {
-	orphaned := false
-	r.do(func(now time.Time, _ *session.Room) {
+	release := func(time.Time, *session.Room) {
+		c.session.End(nil)
+		c.g.rooms.release(r)
+	}
+	r.post(func(now time.Time, sessions *session.Room) {
 		if beacon != nil {
 			c.session.NoteGoodbye(now, beacon)
 		}
 		if !c.delegated { // Its end has crossed no network.
 			c.g.rations.noteExit(now, c.session.Urged())
 		}
-		orphaned = c.session.Orphan(now)
+		switch {
+		case !c.session.Orphan(now):
+			release(now, sessions)
+		case c.g.goodbyes.Add(1) > c.g.maxGoodbyes:
+			c.g.goodbyes.Add(-1)
+			release(now, sessions)
+		default:
+			go func() {
+				defer c.g.goodbyes.Add(-1)
+				defer r.do(release)
+				c.askToLeave(r)
+			}()
+		}
 	})
-	release := func() {
-		c.end(nil)
-		c.g.rooms.release(r)
-	}
-	if !orphaned {
-		release()
-		return
-	}
-	if c.g.goodbyes.Add(1) > c.g.maxGoodbyes {
-		c.g.goodbyes.Add(-1)
-		release()
-		return
-	}
-	go func() {
-		defer c.g.goodbyes.Add(-1)
-		defer release()
-		c.askToLeave(r)
-	}()
 }
 
 // askToLeave returns when the participant has left.

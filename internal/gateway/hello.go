@@ -178,24 +178,24 @@ func (c *client) enter(name string, hello session.Hello, recipient session.Clien
 	if hello.Admission != nil && shard != c.g.store.For(name) {
 		listed = nil // A later shard may have the room saved, which only a question shows.
 	}
-	r.do(func(now time.Time, sessions *session.Room) {
-		r.assumeStore(hello.StoreID)
-		problem = r.checkStore(c.store)
-		if problem == nil {
-			c.room.Store(r)
-			r.noteClaim(shard, listed)
-			sessions.Follow(now, listed)
-			r.noteTicket(hello)
-			if listed.GetOwner() != nil && !c.g.rooms.vouchedFor(name, shard) {
-				sessions.LocateIfDue(now)
-			}
-			c.session = sessions.Enter(now, recipient, hello)
-		}
-	})
-	if problem != nil {
+	r.assumeStore(hello.StoreID)
+	if problem := r.checkStore(c.store); problem != nil {
 		c.g.rooms.release(r)
+		return problem
 	}
-	return problem
+	// Whoever finds the client's room posts to its session, so that is set once this action has its place, or has begun.
+	defer c.room.Store(r)
+	r.post(func(now time.Time, sessions *session.Room) {
+		c.room.Store(r)
+		r.noteClaim(shard, listed)
+		sessions.Follow(now, listed)
+		r.noteTicket(hello)
+		if listed.GetOwner() != nil && !c.g.rooms.vouchedFor(name, shard) {
+			sessions.LocateIfDue(now)
+		}
+		c.session = sessions.Enter(now, recipient, hello)
+	})
+	return nil
 }
 
 func (g *gateway) verify(signed string) (token.Claims, error) {

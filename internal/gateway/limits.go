@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/room"
@@ -65,28 +66,33 @@ func (c *client) Charge(cost int) (pause time.Duration) {
 
 // admit gives a message to the client's session, unless the client or its room is over a limit.
 // Then a lossy message is dropped and a first attempt refused. Anything else may be needed, or may
-// have been passed on before, so it can only be slowed down. It needs the room's lock.
-func (c *client) admit(now time.Time, m *signalpb.ClientMessage, size int) (pause time.Duration) {
+// have been passed on before, so it can only be slowed down.
+func (c *client) admit(r *localRoom, m *signalpb.ClientMessage, size int) (pause time.Duration) {
 	if m.GetLossy() != nil {
-		c.admitLossy(now, m)
+		c.admitLossy(r, m)
 		return 0
 	}
 	request := m.GetRequest()
 	refusable := request != nil && !request.GetRetry()
-	congested := c.session.Congested()
-	pause = congestionPause
-	if !congested {
-		pause = c.sender.delay(now, size)
+	switch {
+	case !refusable && r.congested():
+		return congestionPause
+	case refusable && r.turns.full():
+		c.refuseCongested(request)
+		return 0
 	}
+	pause = c.sender.delay(time.Now(), size)
 	switch {
 	case pause == 0:
-		c.session.Receive(m)
+		r.postMessage(size, func(time.Time, *session.Room) {
+			if refusable && c.session.Congested() {
+				c.refuseCongested(request)
+			} else {
+				c.session.Receive(m)
+			}
+		})
 	case !refusable:
 		return pause
-	case congested:
-		requestsLinkFull.Inc()
-		reason := session.Failure(signalpb.Error_CODE_UNAVAILABLE, "the room is sending more than its worker can take")
-		c.Refuse(&signalpb.Refusal{Counter: request.GetCounter(), Error: reason})
 	default:
 		reason := session.Failure(signalpb.Error_CODE_LIMIT, "over %d requests a second", messageRate)
 		c.Refuse(&signalpb.Refusal{Counter: request.GetCounter(), Error: reason})
@@ -94,15 +100,21 @@ func (c *client) admit(now time.Time, m *signalpb.ClientMessage, size int) (paus
 	return 0
 }
 
-func (c *client) admitLossy(now time.Time, m *signalpb.ClientMessage) {
-	switch lossy := m.GetLossy(); {
-	case len(lossy.GetTopic())+len(lossy.GetData()) > room.MaxLossy, !c.sender.lossy.AllowN(now, 1):
+func (c *client) refuseCongested(request *signalpb.Request) {
+	requestsLinkFull.Inc()
+	reason := session.Failure(signalpb.Error_CODE_UNAVAILABLE, "the room is sending more than its worker can take")
+	c.Refuse(&signalpb.Refusal{Counter: request.GetCounter(), Error: reason})
+}
+
+func (c *client) admitLossy(r *localRoom, m *signalpb.ClientMessage) {
+	switch size := len(m.GetLossy().GetTopic()) + len(m.GetLossy().GetData()); {
+	case size > room.MaxLossy, !c.sender.lossy.Allow():
 		lossyOverLimit.Inc()
 	case c.g.health.behind.Load():
 		lossyBehind.Inc()
-	case c.session.Congested():
+	case r.congested():
 		lossyLinkFull.Inc()
 	default:
-		c.session.Receive(m)
+		r.postMessage(proto.Size(m), func(time.Time, *session.Room) { c.session.Receive(m) })
 	}
 }

@@ -17,10 +17,10 @@ type network struct {
 	listener net.Listener
 	dialer   link.Dialer
 	backlog  backlog
-	task     func(serve func()) (wake func())
+	task     func(group string, serve func()) (wake func())
 }
 
-// backlog returns how many connections wait to be served, and for how long the first has.
+// backlog returns how many connections wait to be served, and about how long they have.
 type backlog func() (waiting int, delay time.Duration)
 
 func openNetwork(ctx context.Context, listener net.Listener) (network, error) {
@@ -29,7 +29,7 @@ func openNetwork(ctx context.Context, listener net.Listener) (network, error) {
 		idle := func() (int, time.Duration) { return 0, 0 }
 		return network{tick.Unpolled(listener), tick.UnpolledDialer{Inner: link.DialerOf(ctx)}, idle, tick.UnpolledTask}, nil
 	}
-	if err := errors.Join(tcp.LimitSegments(sockets), tcp.AnswerInPlaceOfAcks(sockets)); err != nil {
+	if err := errors.Join(tcp.LimitSegments(sockets), tcp.LimitUnsent(sockets), tcp.AnswerInPlaceOfAcks(sockets)); err != nil {
 		return network{}, err
 	}
 	poller, err := tick.Start(ctx)

@@ -3,11 +3,13 @@ package gateway
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -21,10 +23,15 @@ type localRoom struct {
 	users int // Guarded by the lock of all rooms.
 	// assumed is the store that the room's first ticket named while the gateway did not know its own, or 0.
 	assumed atomic.Uint64
-	// found is the shard that was last known to answer for the room, or noShard. It changes only under mu.
+	// found is the shard that was last known to answer for the room, or noShard. It changes only under the room's lock.
 	found atomic.Int32
 
-	mu       sync.Mutex
+	// channelsMu guards channels, which has those that are open.
+	channelsMu sync.Mutex
+	channels   []*channel
+
+	// turns has the room's lock, which guards the rest.
+	turns    serializer
 	sessions *session.Room
 	// epoch is that of the last owner that the sessions followed, or 0 if the room has none.
 	epoch uint64
@@ -42,12 +49,40 @@ func newLocalRoom(g *gateway, name string) *localRoom {
 	return r
 }
 
-// do is the only way to the room's sessions.
-func (r *localRoom) do(action func(now time.Time, sessions *session.Room)) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+// action is the only way to a room's sessions. It runs under the room's lock, after all that came before it.
+type action func(now time.Time, sessions *session.Room)
+
+// do returns when an action has run. It is not for the poller's turns, nor for anything else that other rooms wait for.
+func (r *localRoom) do(a action) { r.turns.await(func() { r.run(a) }) }
+
+// post has an action run now or soon.
+func (r *localRoom) post(a action) { r.postMessage(0, a) }
+
+// postMessage is post for an action that holds a message of some size.
+func (r *localRoom) postMessage(size int, a action) { r.turns.post(size, func() { r.run(a) }) }
+
+// congested reports that the room's mail or one of its links is full. It does not need the room's lock.
+func (r *localRoom) congested() bool {
+	r.channelsMu.Lock()
+	defer r.channelsMu.Unlock()
+	return r.turns.full() || slices.ContainsFunc(r.channels, (*channel).Full)
+}
+
+func (r *localRoom) addChannel(c *channel) {
+	r.channelsMu.Lock()
+	defer r.channelsMu.Unlock()
+	r.channels = append(r.channels, c)
+}
+
+func (r *localRoom) removeChannel(c *channel) {
+	r.channelsMu.Lock()
+	defer r.channelsMu.Unlock()
+	r.channels = slice.Without(r.channels, c)
+}
+
+func (r *localRoom) run(a action) {
 	now := time.Now()
-	action(now, r.sessions)
+	a(now, r.sessions)
 	r.countHandoff()
 	if due := r.sessions.Due(); !due.IsZero() && (r.due.IsZero() || due.Before(r.due)) && r.g.ctx.Err() == nil {
 		r.due = due

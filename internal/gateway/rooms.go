@@ -58,7 +58,7 @@ func (rs *rooms) relist(replaced []int) {
 	rs.mu.Unlock()
 	for _, r := range rs.all() {
 		if shard := int(r.found.Load()); slices.Contains(replaced, shard) || !slices.Contains(rs.g.store.Chain(r.name), shard) {
-			r.do(func(now time.Time, sessions *session.Room) { sessions.Locate(now) })
+			r.post(func(now time.Time, sessions *session.Room) { sessions.Locate(now) })
 		}
 	}
 }
@@ -171,7 +171,7 @@ func (rs *rooms) update(shard int, m *clusterpb.Directory) {
 	}
 	for _, move := range moves {
 		claim := rs.claim(move.to)
-		move.room.do(func(now time.Time, sessions *session.Room) {
+		move.room.post(func(now time.Time, sessions *session.Room) {
 			switch {
 			case shard < int(move.room.found.Load()):
 				sessions.Locate(now) // The name had passed on from this shard, so its news may be old.

@@ -49,3 +49,16 @@ func AnswerInPlaceOfAcks(listener *net.TCPListener) error {
 	}
 	return set(socket, delayAcks)
 }
+
+// maxUnsent is enough for the kernel to keep a connection busy until its writer's next turn.
+const maxUnsent = 32 << 10
+
+// LimitUnsent has a listener's connections take more bytes only while few wait to be sent. The kernel would otherwise
+// keep megabytes for each slow reader, which count against the process's memory. It does not limit the bytes in flight.
+func LimitUnsent(listener *net.TCPListener) error {
+	socket, err := listener.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return set(socket, func(fd int) error { return setMaxUnsent(fd, maxUnsent) })
+}

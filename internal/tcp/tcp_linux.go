@@ -3,6 +3,8 @@ package tcp
 import (
 	"os"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 func setMaxSegment(fd, size int) error {
@@ -11,4 +13,8 @@ func setMaxSegment(fd, size int) error {
 
 func delayAcks(fd int) error {
 	return os.NewSyscallError("setsockopt", syscall.SetsockoptInt(fd, syscall.IPPROTO_TCP, syscall.TCP_QUICKACK, 0))
+}
+
+func setMaxUnsent(fd, size int) error {
+	return os.NewSyscallError("setsockopt", unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, size))
 }

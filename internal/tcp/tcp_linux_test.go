@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/lanternwork/lantern/internal/tcp"
 )
 
@@ -82,6 +84,29 @@ func TestAnAnswerCarriesTheFirstAcknowledgement(t *testing.T) {
 	must(t, socket.Control(func(fd uintptr) {
 		if quick, err := syscall.GetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_QUICKACK); quick != 0 || err != nil {
 			t.Errorf("a new connection acknowledges at once: %d, %v", quick, err)
+		}
+	}))
+}
+
+func TestTheKernelKeepsLittleForAPeerThatDoesNotRead(t *testing.T) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	must(t, err)
+	defer func() { _ = listener.Close() }()
+	must(t, tcp.LimitUnsent(listener))
+	client, err := net.Dial("tcp", listener.Addr().String())
+	must(t, err)
+	defer func() { _ = client.Close() }()
+	server, err := listener.AcceptTCP()
+	must(t, err)
+	defer func() { _ = server.Close() }()
+	socket, err := server.SyscallConn()
+	must(t, err)
+	must(t, socket.Control(func(fd uintptr) {
+		for chunk := make([]byte, 16<<10); err == nil; {
+			_, err = syscall.Write(int(fd), chunk)
+		}
+		if unsent, err := unix.IoctlGetInt(int(fd), unix.SIOCOUTQNSD); unsent > 128<<10 || err != nil {
+			t.Errorf("the kernel holds %d bytes that it has not sent: %v", unsent, err)
 		}
 	}))
 }

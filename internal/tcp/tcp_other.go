@@ -5,3 +5,5 @@ package tcp
 func setMaxSegment(int, int) error { return nil }
 
 func delayAcks(int) error { return nil }
+
+func setMaxUnsent(int, int) error { return nil }

@@ -65,14 +65,15 @@ func Start(ctx context.Context) (*Poller, error) {
 	return p, nil
 }
 
-// Backlog returns how many connections wait to be served, and for how long the first prompt one has.
+// Backlog returns how many connections wait to be served, and about how long the prompt ones have.
 func (p *Poller) Backlog() (waiting int, delay time.Duration) {
 	return p.queue.backlog(Prompt, time.Now())
 }
 
-// Task returns a function that has serve called in a turn like a connection's. Any goroutine may call it.
-func (p *Poller) Task(serve func()) (wake func()) {
+// Task returns a function that has serve called in a turn like that of a connection in a group. Any goroutine may call it.
+func (p *Poller) Task(group string, serve func()) (wake func()) {
 	j := &job{server: task(serve)}
+	p.queue.join(j, group)
 	return func() { p.queue.add(j, Prompt) }
 }
 
@@ -80,7 +81,7 @@ type task func()
 
 func (t task) serve() { t() }
 
-// delay returns how long the first of a line has waited.
+// delay returns about how long the jobs of a line have waited.
 func (p *Poller) delay(line Priority, now time.Time) time.Duration {
 	_, delay := p.queue.backlog(line, now)
 	return delay

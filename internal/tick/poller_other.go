@@ -18,7 +18,7 @@ func Start(context.Context) (*Poller, error) { return new(Poller), nil }
 func (*Poller) Backlog() (waiting int, delay time.Duration) { return 0, 0 }
 
 // Task is UnpolledTask.
-func (*Poller) Task(serve func()) (wake func()) { return UnpolledTask(serve) }
+func (*Poller) Task(group string, serve func()) (wake func()) { return UnpolledTask(group, serve) }
 
 func (*Poller) accept(from net.Listener) (net.Conn, error) { return acceptUnpolled(from) }
 

@@ -239,3 +239,40 @@ func TestSlowJobsDoNotKeepThePollerFromPolling(t *testing.T) {
 		}
 	})
 }
+
+// Bug 4101.
+func TestAGroupGetsNoMoreTurnsThanAJobOnItsOwn(t *testing.T) {
+	q, order := stopped(), ""
+	jobs := map[rune]*job{}
+	for group, names := range map[string]string{"large": "abcde", "small": "12"} {
+		for _, name := range names {
+			jobs[name] = &job{server: serveFunc(func() { order += string(name) })}
+			q.join(jobs[name], group)
+		}
+	}
+	jobs['X'] = &job{server: serveFunc(func() { order += "X" })}
+	for _, name := range "abcde12X" {
+		q.add(jobs[name], Prompt)
+	}
+	q.add(jobs['d'], Urgent)
+	q.join(jobs['e'], "another")
+	serveAll(q)
+	if order != "da1Xeb2c" || q.waiting+len(q.behind) != 0 {
+		t.Errorf("they ran in the order %s, and left %d jobs and %d places", order, q.waiting, len(q.behind))
+	}
+}
+
+func TestOneGroupsBacklogIsNotThePollers(t *testing.T) {
+	q := stopped()
+	later := time.Now().Add(time.Minute)
+	for i, group := range []string{"first", "second"} {
+		for range 2 {
+			j := new(job)
+			q.join(j, group)
+			q.add(j, Prompt)
+		}
+		if _, delay := q.backlog(Prompt, later); (delay > 0) != (i > 0) {
+			t.Errorf("with %d groups behind, the delay is %v", i+1, delay)
+		}
+	}
+}

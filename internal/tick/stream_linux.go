@@ -17,6 +17,8 @@ func (c *conn) Drive(serve func()) {
 
 func (c *conn) Wake(priority Priority) { c.poller.queue.add(&c.job, priority) }
 
+func (c *conn) Join(group string) { c.poller.queue.join(&c.job, group) }
+
 // serve is the connection's turn.
 func (c *conn) serve() {
 	if driver := c.driver.Load(); driver != nil {

@@ -4,7 +4,7 @@
 // serves those that are ready, on more threads only if they are many, and then rests.
 //
 // When the process falls behind, the connections that it dialled are served first, then
-// those that it has accepted, in turn, and new ones last. One that has got through
+// those that it has accepted, in turn by groups, and new ones last. One that has got through
 // does not wait again for its first message to be read.
 package tick
 
@@ -37,6 +37,8 @@ type Stream interface {
 	Flush() (done bool, err error)
 	// Wake has serve called. Any goroutine may call it.
 	Wake(Priority)
+	// Join has the stream share its turns with the others of a group. When turns are short, all groups get equally many.
+	Join(group string)
 	// Ration has Read return ErrWouldBlock after some more bytes, of which Unspent says how many are left.
 	// No turn follows for the input that this leaves unread. It bounds the work of TLS over the
 	// stream, which may take in any number of records before it has a byte to return.

@@ -71,6 +71,8 @@ func (u *unpolled) Drive(serve func()) {
 
 func (u *unpolled) Wake(Priority) { signal(u.wake) }
 
+func (*unpolled) Join(string) {}
+
 func (u *unpolled) readAhead() {
 	for buffer := make([]byte, 2<<10); ; {
 		n, err := u.Conn.Read(buffer)
@@ -147,4 +149,4 @@ func (u *unpolled) Close() error {
 }
 
 // UnpolledTask is [Poller.Task] with a goroutine for each turn. Its turns may overlap.
-func UnpolledTask(serve func()) (wake func()) { return func() { go serve() } }
+func UnpolledTask(_ string, serve func()) (wake func()) { return func() { go serve() } }

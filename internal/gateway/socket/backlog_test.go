@@ -32,3 +32,47 @@ func TestSmallEventsCostAStalledClientNoMoreThanItsBacklog(t *testing.T) {
 		}
 	}
 }
+
+func TestClientsThatStallTogetherStayWithinOneBudget(t *testing.T) {
+	const clients, size = 200, 16 << 10
+	budget, message := new(Budget), make([]byte, size)
+	stalled := func() *wire {
+		w := newWire()
+		w.socket.output.budget = budget
+		w.open(0)
+		return w
+	}
+	// Neither of these keeps much of its own.
+	modest, sharing := stalled(), stalled()
+	var log feed.Log
+	var all []*wire
+	for range clients {
+		all = append(all, stalled())
+	}
+	for position := uint64(1); position < maxBacklog/size*3/4; position++ {
+		held := 0
+		for _, w := range all {
+			w.socket.Queue(message)
+			held += size * len(w.socket.output.queue)
+		}
+		if most := maxExcess + clients*(ownShare+2*size); held > most {
+			t.Fatalf("the sockets hold %d bytes, want %d at most", held, most)
+		}
+		modest.socket.Queue(message[:10])
+		sharing.socket.Account(1, position, position, log.Add(message))
+	}
+	if modest.socket.Ending() || sharing.socket.Ending() {
+		t.Error("a client within its share was cut off")
+	}
+	for i, w := range all {
+		if i%2 == 0 {
+			w.socket.Abandon()
+		}
+		w.socket.Flush()
+		w.open(1 << 30)
+		w.sent = nil
+	}
+	if left := budget.excess.Load(); left != 0 {
+		t.Errorf("%d bytes of the budget were not given back", left)
+	}
+}

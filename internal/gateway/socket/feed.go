@@ -23,22 +23,25 @@ const (
 type feedMessage struct {
 	epoch, first, last uint64
 	events             []feed.Selection
-	// size is the bytes of the events and of the selections.
-	size int
+	// weight is that of the events and of the selections.
+	weight weight
 }
 
 // takes reports whether the positions from first on may be added, with their events.
 func (f *feedMessage) takes(epoch, first uint64, events feed.Selection) bool {
-	return f.last != 0 && f.epoch == epoch && f.last+1 == first && f.size+events.Size() <= fullFeed
+	return f.last != 0 && f.epoch == epoch && f.last+1 == first && f.weight.all+events.Size() <= fullFeed
 }
 
-// add returns by how much the size has grown.
-func (f *feedMessage) add(last uint64, events feed.Selection) (grown int) {
-	f.last, grown = last, events.Size()
-	if n := len(f.events); events.Len() > 0 && (n == 0 || !f.events[n-1].Extend(events)) {
-		f.events, grown = append(f.events, events), grown+events.Overhead()
+// add returns by how much the weight has grown.
+func (f *feedMessage) add(last uint64, events feed.Selection) (grown weight) {
+	f.last, grown.all = last, events.Size()
+	if !events.Shared() {
+		grown.own = events.Size()
 	}
-	f.size += grown
+	if n := len(f.events); events.Len() > 0 && (n == 0 || !f.events[n-1].Extend(events)) {
+		f.events, grown = append(f.events, events), grown.plus(weight{events.Overhead(), events.Overhead()})
+	}
+	f.weight = f.weight.plus(grown)
 	return grown
 }
 

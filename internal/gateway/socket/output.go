@@ -10,8 +10,8 @@ const (
 	// maxBacklog is how far a client may fall behind before it is cut off. The
 	// next message does not count, so that a roster of any size gets through.
 	maxBacklog = 4 << 20
-	// itemCost stands for a queue entry's memory in the backlog.
-	itemCost = 128
+	// itemCost stands for a queue entry's memory in the backlog, and partCost for that of each part of its tail.
+	itemCost, partCost = 192, 24
 	// maxPongs may wait. The oldest then gives way, as RFC 6455 allows in section 5.5.3.
 	maxPongs = 16
 )
@@ -39,7 +39,11 @@ type item struct {
 	feed feedMessage
 }
 
-func (i *item) size() int { return itemCost + i.encodedSize() + i.feed.size }
+// weight takes a tail for shared, and a head for the socket's own.
+func (i *item) weight() weight {
+	overhead := itemCost + partCost*len(i.tail)
+	return i.feed.weight.plus(weight{all: overhead + i.encodedSize(), own: overhead + len(i.head)})
+}
 
 func (i *item) encodedSize() int {
 	size := len(i.head)
@@ -51,8 +55,10 @@ func (i *item) encodedSize() int {
 
 // output is what a socket has yet to send.
 type output struct {
-	queue               []item
-	backlog, maxBacklog int
+	queue      []item
+	backlog    weight
+	maxBacklog int
+	budget     *Budget
 	// pongs answer Ping frames, and leave ahead of the queue.
 	pongs [][]byte
 	// pinged has what to call at the answer to each open Ping frame. Those are numbered, up to lastPing.
@@ -74,20 +80,37 @@ type output struct {
 
 // admit reports whether more may be queued, and cuts off a client that is too far behind.
 func (o *output) admit() bool {
-	if o.phase == open && len(o.queue) > 0 && o.backlog-o.queue[0].size() > o.maxBacklog {
+	if o.phase == open && o.tooFarBehind() {
 		o.lagged = true
 		o.abandon()
 	}
 	return o.phase == open
 }
 
+func (o *output) tooFarBehind() bool {
+	exceeds := func(w weight) bool { return w.all > o.maxBacklog || w.own > ownShare && o.budget.spent() }
+	return exceeds(o.backlog) && exceeds(o.backlog.minus(o.queue[0].weight()))
+}
+
+func (o *output) setBacklog(w weight) {
+	o.budget.move(o.backlog.own, w.own)
+	o.backlog = w
+}
+
+// drop empties the queue, but leaves a frame that has begun.
+func (o *output) drop() {
+	o.queue, o.pongs = nil, nil
+	o.setBacklog(weight{})
+}
+
 func (o *output) push(i item) {
 	o.queue = append(o.queue, i)
-	o.backlog += i.size()
+	o.setBacklog(o.backlog.plus(i.weight()))
 }
 
 func (o *output) abandon() {
-	o.queue, o.pongs, o.backlog, o.part, o.rest, o.phase = nil, nil, 0, nil, nil, abandoned
+	o.drop()
+	o.part, o.rest, o.phase = nil, nil, abandoned
 }
 
 func (o *output) empty() bool {
@@ -115,7 +138,7 @@ func (o *output) take(buffer []byte) []byte {
 			return buffer
 		}
 		next := &o.queue[0]
-		if len(buffer) > 0 && len(buffer)+next.feed.size >= turnOutput {
+		if len(buffer) > 0 && len(buffer)+next.feed.weight.all >= turnOutput {
 			return buffer
 		}
 		if next.feed.last != 0 {
@@ -123,7 +146,7 @@ func (o *output) take(buffer []byte) []byte {
 		} else {
 			buffer, o.part, o.rest = appendHeader(buffer, next.op, next.encodedSize()), next.head, next.tail
 		}
-		o.backlog -= next.size()
+		o.setBacklog(o.backlog.minus(next.weight()))
 		*next, o.queue = item{}, o.queue[1:]
 	}
 }

@@ -80,7 +80,7 @@ func (s *Socket) Replace(key uint32, encoded []byte) {
 		return
 	}
 	if i := slices.IndexFunc(o.queue, func(i item) bool { return i.key == key && key != 0 }); i >= 0 {
-		o.backlog -= o.queue[i].size()
+		o.setBacklog(o.backlog.minus(o.queue[i].weight()))
 		o.queue = slices.Delete(o.queue, i, i+1)
 	}
 	o.push(item{op: ws.OpBinary, key: key, head: encoded})
@@ -91,7 +91,7 @@ func (s *Socket) Offer(encoded []byte) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	o := &s.output
-	taken := !o.blocked && o.backlog < maxLossyBacklog && o.admit()
+	taken := !o.blocked && o.backlog.all < maxLossyBacklog && o.admit()
 	if taken {
 		o.push(item{op: ws.OpBinary, head: encoded})
 	}
@@ -110,7 +110,8 @@ func (s *Socket) Account(epoch, first, last uint64, events feed.Selection) {
 	if n := len(o.queue); n == 0 || !o.queue[n-1].feed.takes(epoch, first, events) {
 		o.push(item{op: ws.OpBinary, feed: feedMessage{epoch: epoch, first: first}})
 	}
-	o.backlog += o.queue[len(o.queue)-1].feed.add(last, events)
+	grown := o.queue[len(o.queue)-1].feed.add(last, events)
+	o.setBacklog(o.backlog.plus(grown))
 }
 
 // Restamp gives an epoch to the Feeds that have not left yet, and puts them last, so that no older epoch follows them.
@@ -186,7 +187,7 @@ func (s *Socket) hangUp(status []byte) {
 	defer s.mu.Unlock()
 	o := &s.output
 	if o.phase == open {
-		o.queue, o.pongs, o.backlog = nil, nil, 0
+		o.drop()
 		o.push(item{op: ws.OpClose, head: slices.Clone(status)})
 	}
 	o.phase, o.due = max(o.phase, leaving), true

@@ -77,7 +77,7 @@ var scratch = sync.Pool{New: func() any { return new([turnOutput + MaxMessage]by
 
 // Accept upgrades a request on a connection from a tick listener, or answers it with an HTTP error.
 // Any origin may connect: a client proves itself in its first message, never by a cookie.
-func Accept(w http.ResponseWriter, r *http.Request) (*Socket, error) {
+func Accept(w http.ResponseWriter, r *http.Request, budget *Budget) (*Socket, error) {
 	conn, buffers, _, err := ws.HTTPUpgrader{Timeout: writeTimeout}.Upgrade(r, w)
 	if err != nil {
 		if conn != nil {
@@ -86,11 +86,11 @@ func Accept(w http.ResponseWriter, r *http.Request) (*Socket, error) {
 		return nil, err
 	}
 	early, _ := buffers.Peek(buffers.Reader.Buffered())
-	return newSocket(conn, slices.Clone(early)), nil
+	return newSocket(conn, slices.Clone(early), budget), nil
 }
 
-func newSocket(conn net.Conn, early []byte) *Socket {
-	s := &Socket{conn: conn, input: input{maxMessage: MaxMessage, unparsed: early}, output: output{maxBacklog: maxBacklog}}
+func newSocket(conn net.Conn, early []byte, budget *Budget) *Socket {
+	s := &Socket{conn: conn, input: input{maxMessage: MaxMessage, unparsed: early}, output: output{maxBacklog: maxBacklog, budget: budget}}
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
@@ -102,6 +102,9 @@ func newSocket(conn net.Conn, early []byte) *Socket {
 func (s *Socket) SetLimits(message, backlog int) {
 	s.input.maxMessage, s.output.maxBacklog = message, backlog
 }
+
+// Join has the socket share its turns with the others of a room, so that a large room cannot crowd a small one out.
+func (s *Socket) Join(room string) { s.stream.Join(room) }
 
 // Start begins the calls to a handler.
 func (s *Socket) Start(handler Handler) {

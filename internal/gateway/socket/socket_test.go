@@ -45,12 +45,13 @@ type wire struct {
 
 func newWire(early ...byte) *wire {
 	w := &wire{room: 1 << 30}
-	w.socket = newSocket(w, early)
+	w.socket = newSocket(w, early, new(Budget))
 	w.socket.Start(w)
 	return w
 }
 
 func (w *wire) Drive(serve func()) { w.serve = serve; w.woken.Store(true) }
+func (*wire) Join(string)          {}
 func (w *wire) Wake(tick.Priority) { w.woken.Store(true) }
 func (w *wire) Ration(bytes int)   { w.unspent = bytes }
 func (w *wire) Unspent() int       { return w.unspent }

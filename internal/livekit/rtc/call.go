@@ -75,8 +75,11 @@ func newCall(now time.Time, server *Server, h *hello, main, receiver *delegate.D
 	for i, p := range s.roster.Participants {
 		s.roster.Participants[i] = server.people.share(s.meeting, p)
 	}
+	for i, t := range s.roster.Tracks {
+		s.roster.Tracks[i] = server.people.shareTrack(s.meeting, t)
+	}
 	if has.GetRoster() != nil {
-		has.Roster.Participants = nil // The session keeps its first message.
+		has.Roster.Participants, has.Roster.Tracks = nil, nil // The session keeps its first message.
 	}
 	s.self = cmp.Or(s.roster.Participant(first.GetParticipant()), has.GetSelf())
 	c := &call{participantSession: s, messages: newMessages(s)}

@@ -114,6 +114,7 @@ func (n *news) apply(event *signalpb.Event) {
 	}
 	n.roster.Apply(event)
 	n.share(cmp.Or(event.GetJoined().GetId(), event.GetGranted().GetParticipant(), event.GetAttributes().GetParticipant(), event.GetActor()))
+	n.shareTrack(cmp.Or(event.GetMuted().GetTrack(), event.GetRestricted().GetTrack()))
 	n.self = cmp.Or(n.roster.Participant(n.self.GetId()), n.self)
 }
 
@@ -122,6 +123,14 @@ func (n *news) share(id uint32) {
 	all := n.roster.Participants
 	if i, listed := slices.BinarySearchFunc(all, id, func(p *signalpb.Participant, id uint32) int { return cmp.Compare(p.Id, id) }); listed {
 		all[i] = n.server.people.share(n.meeting, all[i])
+	}
+}
+
+// shareTrack is share for a track.
+func (n *news) shareTrack(id uint32) {
+	all := n.roster.Tracks
+	if i, listed := slices.BinarySearchFunc(all, id, func(t *signalpb.Track, id uint32) int { return cmp.Compare(t.Id, id) }); listed {
+		all[i] = n.server.people.shareTrack(n.meeting, all[i])
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -116,9 +117,12 @@ type fakeWire struct {
 	end string
 }
 
-func (w *fakeWire) Queue(head []byte, _ ...[]byte) { w.output = append(w.output, head) }
-func (*fakeWire) Flush()                           {}
-func (w *fakeWire) Ping(answered func())           { w.pings = append(w.pings, answered) }
+func (w *fakeWire) Queue(head []byte, tail ...[]byte) {
+	w.output = append(w.output, slices.Concat(head, slices.Concat(tail...)))
+}
+
+func (*fakeWire) Flush()                 {}
+func (w *fakeWire) Ping(answered func()) { w.pings = append(w.pings, answered) }
 
 func (w *fakeWire) End([]byte) bool {
 	w.end = "with a Close frame"

@@ -30,7 +30,7 @@ func (s *Server) run(c *call, l *listener, begin func()) {
 	r := &runner{call: c}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	c.wake = s.Task(func() { r.do() })
+	c.wake = s.Task(c.meeting.Name, func() { r.do() })
 	r.alarm = time.AfterFunc(tick, c.wake)
 	for _, conn := range c.connections() {
 		conn.session.OnReady(c.wake)

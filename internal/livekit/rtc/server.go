@@ -20,6 +20,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/gateway/delegate"
 	"github.com/lanternwork/lantern/internal/gateway/session"
+	websocket "github.com/lanternwork/lantern/internal/gateway/socket"
 	"github.com/lanternwork/lantern/internal/livekit/access"
 	"github.com/lanternwork/lantern/internal/media/handshake"
 	"github.com/lanternwork/lantern/proto/livekitpb"
@@ -62,8 +63,10 @@ type Config struct {
 	JobLost func(room string, holder uint64) bool
 	// Hold counts a request's connection as a client's, until it is closed.
 	Hold func(*http.Request) (closed func())
-	// Task returns a function that has serve called soon, and never waits for it.
-	Task func(serve func()) (wake func())
+	// Task returns a function that has serve called soon, in one of a room's turns, and never waits for it.
+	Task func(room string, serve func()) (wake func())
+	// Sockets is shared with the gateway's other clients.
+	Sockets *websocket.Budget
 }
 
 // Server has a gateway's calls.

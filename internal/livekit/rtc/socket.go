@@ -6,7 +6,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/lanternwork/lantern/internal/gateway/session"
 	websocket "github.com/lanternwork/lantern/internal/gateway/socket"
 	"github.com/lanternwork/lantern/internal/untrusted"
 	"github.com/lanternwork/lantern/proto/livekitpb"
@@ -41,7 +40,8 @@ func (h *hello) socketOn(w wire) *socket { return &socket{wire: w, abrupt: h.ign
 
 func (s *socket) send(m *livekitpb.ToClient) {
 	if s != nil {
-		s.Queue(session.Encode(m))
+		head, tail := encodeInParts(m)
+		s.Queue(head, tail...)
 		s.Flush()
 	}
 }
@@ -71,11 +71,12 @@ type listener struct {
 
 // accept returns nil if it has answered with an error. Nothing is read or written until start.
 func (s *Server) accept(w http.ResponseWriter, r *http.Request, h *hello) *listener {
-	conn, err := websocket.Accept(w, r)
+	conn, err := websocket.Accept(w, r, s.Sockets)
 	if err != nil {
 		return nil
 	}
 	conn.SetLimits(maxSignal, maxUnsent)
+	conn.Join(h.claims.Video.Room)
 	l := &listener{server: s, conn: conn, socket: h.socketOn(conn), allowance: rate.NewLimiter(inputRate, inputBurst), release: s.Hold(r)}
 	s.listeners.Store(l, nil)
 	return l
