@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room"
-	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -44,8 +43,10 @@ type audience struct {
 type subscription struct {
 	gateway *Gateway
 	// live sessions get each event as it commits. The others are behind, and in a sweep.
-	live   []*Session
-	sweeps [2]sweep
+	live []*Session
+	// listeners has the numbers of those of them that see an event for everybody, and then a message. Each is empty until it is needed.
+	listeners [2][]uint64
+	sweeps    [2]sweep
 	// rosterCopy names the gateway's copy of the roster, which has been sent all changes through rosterVersion.
 	rosterCopy    uint64
 	rosterVersion room.RosterVersion
@@ -97,7 +98,8 @@ func (a *audience) close(s *Session) {
 	delete(a.sessions, s)
 	if p := s.person; p != nil {
 		s.setBehind(false)
-		s.subscription.live, a.fullFeed = slice.Without(s.subscription.live, s), slice.Without(a.fullFeed, s)
+		s.subscription.setLive(slice.Without(s.subscription.live, s))
+		a.fullFeed = slice.Without(a.fullFeed, s)
 		s.person, p.sessions = nil, slice.Without(p.sessions, s)
 		p.absentSince, p.detachedAt, p.fedThrough = a.awake, a.clock(), a.journal.Committed()
 	}
@@ -239,27 +241,6 @@ func (a *audience) deliver(position uint64) {
 	for _, s := range to {
 		if !unseen(s) {
 			s.send(m)
-		}
-	}
-}
-
-// deliverToAll lets an event wait to share a packet, which costs far more than the bytes in it, except on its way to the actor.
-func (a *audience) deliverToAll(position uint64, r *replica.Record, m *clusterpb.FromWorker) {
-	m.Audience = uint32(len(a.people))
-	for _, sub := range a.subscriptions {
-		a.heedLink(sub, position-1) //mutant:full-link
-		wait := a.crowdWait()
-		m.Sessions = m.Sessions[:0]
-		for _, s := range sub.live {
-			if r.SeenBy(&s.person.reader, position) {
-				m.Sessions = append(m.Sessions, s.id)
-				if s.person.id == r.Actor {
-					wait = 0
-				}
-			}
-		}
-		if len(m.Sessions) > 0 {
-			sub.gateway.conn.SendFor(a.name, m, wait)
 		}
 	}
 }

@@ -58,7 +58,7 @@ func (a *audience) startFeeds(sessions []*Session) {
 			a.leaveBehind(s, size > shortCatchUp)
 			continue
 		}
-		sub.live = append(sub.live, s)
+		sub.setLive(append(sub.live, s))
 		for _, at := range missed {
 			recipients[at], s.position = append(recipients[at], s), at
 		}
@@ -111,7 +111,7 @@ func (a *audience) heedLink(sub *subscription, position uint64) {
 		s.position = position
 		a.leaveBehind(s, false)
 	}
-	sub.live = nil
+	sub.setLive(nil)
 }
 
 func (a *audience) leaveBehind(s *Session, far bool) {
@@ -193,7 +193,7 @@ func (a *audience) advance(sub *subscription, w *sweep) (caughtUp []*Session) {
 	for _, s := range caughtUp {
 		s.setBehind(false)
 	}
-	sub.live = append(sub.live, caughtUp...)
+	sub.setLive(append(sub.live, caughtUp...))
 	sendToAll(caughtUp, delivery(w.position, nil), 0)
 	return caughtUp
 }

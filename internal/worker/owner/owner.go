@@ -214,6 +214,7 @@ func (o *Owner) apply(entry *logpb.Entry) {
 	case *signalpb.Event_Granted:
 		if p := o.people[kind.Granted.Participant]; p != nil {
 			p.reader.Grant(kind.Granted.Grants, event.Position)
+			o.audience.forgetListeners()
 			p.peer.Listen(p.grants().Subscribe)
 			o.guestList.granted(p)
 			o.playable.note(p.id)
