@@ -10,9 +10,6 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// lossMemory is how long a distant client's cameras have parity after the worker has reported a loss.
-const lossMemory = 20 * time.Second
-
 // unwrapParity takes RED off r.packet, which came with a header as a plain packet. Parity gives its place to the packet
 // that it brings back, if any. It returns the header of what is then there.
 func (r *receiver) unwrapParity(s source, plain []byte, header *rtp.Header, now time.Duration) *rtp.Header {
@@ -46,7 +43,7 @@ func (i *ice) leastTrip() time.Duration { return min(i.trips[0], i.trips[1]) }
 func (e *encoding) protects(now time.Duration) bool {
 	c, cfg := e.track.c, &e.track.cfg
 	camera := e.track.video && !cfg.H264 && cfg.Source != signalpb.Source_SOURCE_SCREEN
-	return camera && now < c.transport.lossyUntil && c.transport.ice.leastTrip() >= parity.Distant && c.session.route.GetTakesParity()
+	return camera && c.transport.uplink.wantsParity(now) && c.transport.ice.leastTrip() >= parity.Distant && c.session.route.GetTakesParity()
 }
 
 // protect returns a packet that is about to take the layer's next index: in RED, if parity is to cover it.

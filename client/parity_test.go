@@ -105,3 +105,21 @@ func TestOnlyADistantLossyCameraSendsParityToAWorkerThatTakesIt(t *testing.T) {
 		})
 	}
 }
+
+func TestACameraSendsNoParityIntoAFullLink(t *testing.T) {
+	for queue, want := range map[time.Duration]int{standingQueue: 3, 200 * time.Millisecond: 2} {
+		inCall(t, func(r *rig) {
+			track := r.publish(TrackConfig{Source: signalpb.Source_SOURCE_CAMERA})
+			r.session.route.TakesParity = true
+			// The queue comes and goes, as it does once parity has stopped.
+			for _, roundTrip := range []time.Duration{parity.Distant, parity.Distant + queue, parity.Distant} {
+				r.transport.ice.trips = [2]time.Duration{roundTrip, roundTrip}
+				r.sendRTCP(&rtcp.ReceiverReport{Reports: []rtcp.ReceptionReport{{SSRC: track.encodings[0].media.ssrc, FractionLost: 1}}})
+			}
+			r.write(track, Sample{Data: make([]byte, 2000)})
+			if sent := len(r.takeRTP()); sent != want {
+				r.t.Errorf("after a queue of %v she sent %d packets, want %d", queue, sent, want)
+			}
+		})
+	}
+}

@@ -173,9 +173,7 @@ func (t *transport) receiveReport(p feedback.Packet, now time.Duration) {
 	}
 	for block := range p.Blocks() {
 		if e := t.c.encodingOf(block.SSRC); e != nil {
-			if block.FractionLost > 0 {
-				t.lossyUntil = now + lossMemory
-			}
+			t.uplink.report(block.FractionLost > 0, t.ice.leastTrip(), now)
 			e.media.known = e.media.known || block.SSRC == e.media.ssrc
 			e.repair.known = e.repair.known || block.SSRC == e.repair.ssrc
 		}

@@ -78,8 +78,7 @@ type transport struct {
 	receiver     receiver
 	nextSSRC     uint32
 	acknowledged acknowledged
-	// lossyUntil follows the last report of a loss on the way to the worker.
-	lossyUntil time.Duration
+	uplink       uplink
 }
 
 // newTransport returns one that has no socket yet. If that is closed, the client has ended.
@@ -153,6 +152,7 @@ func (c *Client) Rebind() error {
 	if err := t.rebind(); err != nil {
 		return err
 	}
+	t.uplink.changeNetwork(clock())
 	if t.ice.ufrag != "" {
 		t.ice.doubt(clock())
 		t.ice.check(clock())
