@@ -1,6 +1,7 @@
 package rtc
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -18,7 +19,7 @@ const (
 	reliableLabel, lossyLabel = "_reliable", "_lossy"
 	// maxPacket is what WebRTC assumes of a peer that states no limit (RFC 8841, section 6.1). A room takes that with a topic of ours.
 	maxPacket = 64 << 10
-	// gapTicks is how long a client that seems to have a socket has to resume, and send a packet that it has skipped.
+	// gapTicks is how long a gap waits for a message of the client's, before its socket is asked whether it works.
 	gapTicks = 2 * pingTimeout
 	// repeatWait is how long after a resume it may take to send those.
 	repeatWait = gapTicks * tick
@@ -228,25 +229,37 @@ func (ms *messages) tick() {
 	case len(ms.order.early) == 0:
 		ms.gap = 0
 	case ms.gap%gapTicks == 0:
-		ms.skipGaps()
+		ms.questionGaps()
 	}
 }
 
-// heard takes any sign of life on the socket. Such a client is not trying to resume, so a number
-// that it has skipped will never come. livekit-client spends one on a packet that it finds too large.
+// heard takes any message on the socket. That may have been held up since before the client began to resume.
 func (ms *messages) heard() {
-	if ms.now.After(ms.repeats) {
-		ms.skipGaps()
+	if len(ms.order.early) > 0 && ms.now.After(ms.repeats) {
+		ms.questionGaps()
 	}
 }
 
-// skipGaps has a client join again if it has lost a packet with its association, so that its app knows.
-func (ms *messages) skipGaps() {
+// questionGaps gives up the present gaps if the client's socket still answers. It has then not tried to resume since it skipped
+// those numbers, so they will never come. livekit-client spends one on a packet that it finds too large.
+func (ms *messages) questionGaps() {
+	sock, highest := ms.socket, ms.order.highest()
+	ms.whenRead(func() {
+		if ms.socket == sock {
+			ms.skipGapsBelow(highest)
+		}
+	})
+}
+
+func (ms *messages) skipGaps() { ms.skipGapsBelow(math.MaxUint32) }
+
+// skipGapsBelow has a client join again if it has lost a packet with its association, so that its app knows.
+func (ms *messages) skipGapsBelow(number uint32) {
 	if ms.order.inDoubt() && len(ms.order.early) > 0 && !ms.left { //mutant:gap-after-restart
 		ms.end(rejoin(livekitpb.DisconnectReason_STATE_MISMATCH, "new keys have cost the client a packet"))
 		return
 	}
-	ms.enqueue(ms.order.skip()...)
+	ms.enqueue(ms.order.skipBelow(number)...)
 }
 
 // identified returns the one of some participants who has an identity, or nil.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/knownbug"
+	"github.com/lanternwork/lantern/proto/livekitpb"
 )
 
 // The owner sends the datagram once more, which the bench leaves out: here the network loses that copy too.
@@ -35,19 +36,19 @@ func TestACrashLosesNoUpdateThatIsTooLargeForAToken(t *testing.T) {
 	})
 }
 
-func TestAPacketThatItsSDKRepeatsLateIsNotLost(t *testing.T) {
-	knownbug.Expect(t, `the room takes "ac"`)
+// Her socket has broken unnoticed, and she sends more behind a packet that she holds back than a gateway keeps.
+func TestAPacketThatIsHeldBackAheadOfAFileIsNotLost(t *testing.T) {
+	knownbug.Expect(t, "she would be told")
 	onBench(t, func(b *bench) {
-		b.keepTicking()
 		b.sends("a")
+		b.socket.fake().stalled = true
 		b.client.sequence++
-		b.sends("c")
-		got := b.keepsCommitting(11 * time.Second)
-		b.client.sequence = 1
-		b.sends("b")
-		got += b.keepsCommitting(time.Second)
-		if got != "abc" {
-			t.Errorf("the room takes %q", got)
+		for range 20 {
+			b.client.send(&livekitpb.DataPacket{User: &livekitpb.UserPacket{Payload: make([]byte, 60_000)}})
+		}
+		b.keepsCommitting(10 * time.Second)
+		if last := b.messages.order.last; last != 1 {
+			t.Errorf("she would be told that all up to %d have come", last)
 		}
 	})
 }

@@ -144,6 +144,8 @@ func TestAPacketThatARestartLostForGoodIsARejoin(t *testing.T) {
 	b.sends("c")
 	b.now = b.now.Add(repeatWait)
 	b.clientSays(`ping{}`)
+	b.socket.answerPings()
+	b.settle()
 	if sent := b.commitMessages(); sent != "" || b.ending == nil || b.ending.next != livekitpb.Leave_NEXT_REJOIN {
 		t.Errorf("the room has taken %q, and the call's end is %v", sent, b.ending)
 	}

@@ -2,6 +2,7 @@ package rtc
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -50,7 +51,7 @@ func (s *sequencer) take(packet *livekitpb.DataPacket) (due []*livekitpb.DataPac
 		due = append(due, s.release(s.last+1))
 	}
 	if s.full() && !s.inDoubt() {
-		return append(due, s.skip()...)
+		return append(due, s.skipBelow(math.MaxUint32)...)
 	}
 	return due
 }
@@ -59,9 +60,17 @@ func (s *sequencer) full() bool {
 	return len(s.early) > maxEarlyPackets || s.earlyBytes > maxEarlyBytes
 }
 
-// skip gives up on every gap, and returns what has waited behind them.
-func (s *sequencer) skip() (due []*livekitpb.DataPacket) {
+// highest returns the highest number that has come.
+func (s *sequencer) highest() uint32 {
+	return slices.Max(slices.AppendSeq([]uint32{s.last}, maps.Keys(s.early)))
+}
+
+// skipBelow gives up on the gaps below a number, and returns what has waited behind them.
+func (s *sequencer) skipBelow(limit uint32) (due []*livekitpb.DataPacket) {
 	for _, number := range slices.Sorted(maps.Keys(s.early)) {
+		if number > limit && number != s.last+1 {
+			break
+		}
 		due = append(due, s.release(number))
 	}
 	return due
