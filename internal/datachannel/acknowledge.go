@@ -100,6 +100,6 @@ func (r *receiver) sack(out *packer) {
 			report(c.Tsn, c.Tsn)
 		}
 	}
-	r.acks = acknowledger{advertised: r.free()}
+	r.acks, r.told, r.hasTold = acknowledger{advertised: r.free()}, through, true
 	out.add(typeSack, 0, words(through, uint32(r.acks.advertised), uint32(len(gaps))<<16), words(gaps...))
 }

@@ -55,6 +55,8 @@ type Association struct {
 
 	// leaping says that the client has yet to skip to the TSN and SSNs from which this process sends.
 	leaping bool
+	// repeats sends in the place of out, until the client has what a predecessor had on its way. It is nil otherwise.
+	repeats *repeater
 	// promised is the TSN from which the last summary was made, and changed says that its channels are out of date.
 	promised uint32
 	changed  bool
@@ -79,7 +81,7 @@ func (a *Association) Receive(now time.Time, packet []byte) error {
 	if !a.Owns(packet) && !IsInit(packet) {
 		return nil
 	}
-	a.out.backoffs = 0 // The path is back, if it was gone.
+	a.sending().backoffs = 0 // The path is back, if it was gone.
 	var had [256]bool
 	for head, value := range items(packet[commonHeader:]) {
 		// A second SACK or FORWARD TSN in a packet would only cost another pass over a queue.
@@ -160,6 +162,12 @@ func (a *Association) establish() {
 
 // takeSack fails if the client has come beyond the ceilings. Somebody else has then gone on from the same summary, and what follows would pass for copies.
 func (a *Association) takeSack(now time.Time, sack []byte) error {
+	if a.repeats != nil && a.repeats.takeSack(now, sack) {
+		a.answers++
+		if a.repeats.done() {
+			a.repeats = nil
+		}
+	}
 	before := a.out.acked
 	if err := a.out.takeSack(now, sack); err != nil || a.out.acked == before {
 		return err
@@ -181,8 +189,7 @@ func (a *Association) takeData(now time.Time, data *chunk) error {
 	r, c := &a.in, a.arrive(now, data)
 	if r.has(c.Tsn) || !r.fits(c) {
 		r.acks.urgent = true
-		r.takeRepeat(c.Tsn)
-		return nil
+		return r.takeRepeat(c.Tsn)
 	}
 	c.safe = c.safe || !a.Withholds //mutant:withhold-sack
 	r.acks.fresh = r.acks.fresh || c.safe
@@ -305,31 +312,30 @@ func (a *Association) Receiving() bool {
 
 // Send queues a message for the newest channel of a label, and reports whether there is one that can take it. It keeps the message.
 func (a *Association) Send(label string, message []byte) bool {
+	c := a.newest(label)
+	if c == nil || !a.established || a.leaping {
+		return false
+	}
+	flags := uint32(0)
+	if label == a.cfg.Lossy {
+		flags = flagUnordered
+	}
+	a.queue(c, protocolBinary, flags, message)
+	return true
+}
+
+// newest returns nil if no channel has the label.
+func (a *Association) newest(label string) *channel {
 	for _, c := range slices.Backward(a.channels) {
-		if c.Label == label && a.established && !a.leaping {
-			flags := uint32(0)
-			if label == a.cfg.Lossy {
-				flags = flagUnordered
-			}
-			a.queue(c, protocolBinary, flags, message)
-			return true
+		if c.Label == label {
+			return c
 		}
 	}
-	return false
+	return nil
 }
 
 func (a *Association) queue(c *channel, protocol, flags uint32, message []byte) {
-	for at := 0; at < len(message); at += maxFragment {
-		end := min(at+maxFragment, len(message))
-		fragment := &chunk{Flags: flags, Stream: c.Stream, Ssn: c.NextSsn, Protocol: protocol, Data: message[at:end]}
-		if at == 0 {
-			fragment.Flags |= flagBegin
-		}
-		if end == len(message) {
-			fragment.Flags |= flagEnd
-		}
-		a.out.add(fragment, waiting)
-	}
+	a.out.addMessage(Place{Stream: c.Stream, SSN: c.NextSsn}, protocol, flags, message)
 	if flags&flagUnordered == 0 {
 		c.NextSsn = (c.NextSsn + 1) & 0xffff
 	}
@@ -341,11 +347,14 @@ type Receipt uint32
 // Receipt returns that of the present.
 func (a *Association) Receipt() Receipt { return Receipt(a.out.next() - 1) }
 
+// Receipt returns that of all before the place.
+func (p Place) Receipt() Receipt { return Receipt(p.TSN - 1) }
+
 // Delivered reports whether the client has acknowledged all that a receipt stands for.
-func (a *Association) Delivered(r Receipt) bool { return !after(uint32(r), a.out.acked) }
+func (a *Association) Delivered(r Receipt) bool { return !after(uint32(r), a.sending().acked) }
 
 // Sent reports whether all that a receipt stands for has been given to Write, or is in the packet that Write is being given.
-func (a *Association) Sent(r Receipt) bool { return a.Delivered(r) || !after(uint32(r), a.out.sent) }
+func (a *Association) Sent(r Receipt) bool { return a.Delivered(r) || !after(uint32(r), a.sending().sent) }
 
 // Pending returns about how many bytes the client has yet to acknowledge.
 func (a *Association) Pending() int { return a.out.bytes }
@@ -367,10 +376,18 @@ func (a *Association) Answers() int { return a.answers }
 func (a *Association) Flush(now time.Time) (next time.Time) {
 	if a.established {
 		next = a.in.acknowledge(now, &a.packets)
-		a.out.transmit(now, a.skipped(), &a.packets)
+		a.sending().transmit(now, a.skipped(), &a.packets)
 	}
 	a.packets.flush()
-	return Earliest(next, a.out.deadline())
+	return Earliest(next, a.sending().deadline())
+}
+
+// sending returns the sender whose turn it is.
+func (a *Association) sending() *sender {
+	if a.repeats != nil {
+		return &a.repeats.sender
+	}
+	return &a.out
 }
 
 // Earliest returns the first of two deadlines, where zero stands for none.

@@ -16,6 +16,8 @@ const (
 	lossyReports, lossyGapWait = 128, 5 * time.Second
 	// oldestRepeats is more than a tail probe and one timeout. Every timeout repeats the client's oldest open chunk.
 	oldestRepeats = 3
+	// hopelessRepeats is as many as take a client two minutes.
+	hopelessRepeats = 7
 	// stuckWait is twice the longest that a client waits to repeat a chunk.
 	stuckWait = 2 * time.Minute
 )
@@ -58,6 +60,11 @@ type receiver struct {
 	suspended bool
 	// inherited says that a process has crashed on the way, and seeking that it may have acknowledged more than received.
 	inherited, seeking bool
+	// placed says that it is known how far the last of those had acknowledged.
+	placed bool
+	// told is the cumulative TSN of the last SACK, if hasTold is set.
+	told    uint32
+	hasTold bool
 	// firstLossy is the first end of such a message to come here. None is ever repeated, so a predecessor has seen nothing after it.
 	firstLossy *arrival
 	// gapSince is when the reader began to wait for the first gap, or zero.
@@ -198,18 +205,23 @@ func (r *receiver) gapMayBeLossy() bool {
 
 // takeRepeat gives up the gaps before a chunk that the client keeps repeating, and whose SSN cannot place it.
 // A predecessor has acknowledged those, so the client drops this one's SACKs as old, and may be unable to send anything else.
-func (r *receiver) takeRepeat(tsn uint32) {
+// A receiver that has been placed knows better, and so gives up nothing that may be reliable.
+func (r *receiver) takeRepeat(tsn uint32) error {
 	c := r.find(tsn)
 	if c == nil || !r.waitsAtGap() || !r.gapMayBeLossy() {
-		return
+		return nil
 	}
 	if first := r.firstReliable(); first != nil && !after(first.Tsn, tsn) {
-		return
+		return nil
 	}
 	c.repeats++
-	if c.repeats >= oldestRepeats {
+	switch {
+	case !r.placed && c.repeats >= oldestRepeats:
 		r.skipThrough(tsn - 1)
+	case c.repeats >= hopelessRepeats:
+		return errLost
 	}
+	return nil
 }
 
 // watchGap deals with a gap that stays open.

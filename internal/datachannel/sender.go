@@ -12,6 +12,8 @@ const (
 	firstWindow, lossWindow = 10 * mtu, 4 * mtu
 	// A chunk counts as lost once this many SACKs have passed it over.
 	maxMisses = 3
+	// gapsAt is where a SACK's gaps begin.
+	gapsAt = 12
 )
 
 var errAhead = errors.New("the client has acknowledged data that this gateway has not sent")
@@ -70,6 +72,21 @@ func (s *sender) add(c *chunk, state flight) {
 	s.forwardDue = s.forwardDue || state == abandoned
 }
 
+// addMessage cuts a message into chunks. It takes only the stream and the SSN from the place.
+func (s *sender) addMessage(at Place, protocol, flags uint32, message []byte) {
+	for from := 0; from < len(message); from += maxFragment {
+		to := min(from+maxFragment, len(message))
+		fragment := &chunk{Flags: flags, Stream: at.Stream, Ssn: at.SSN, Protocol: protocol, Data: message[from:to]}
+		if from == 0 {
+			fragment.Flags |= flagBegin
+		}
+		if to == len(message) {
+			fragment.Flags |= flagEnd
+		}
+		s.add(fragment, waiting)
+	}
+}
+
 func (s *sender) deadline() time.Time {
 	if s.started.IsZero() {
 		return time.Time{}
@@ -108,7 +125,6 @@ func (s *sender) lose(o *outgoing) {
 
 // takeSack takes a SACK chunk's value.
 func (s *sender) takeSack(now time.Time, sack []byte) error {
-	const gapsAt = 12
 	if len(sack) < gapsAt || after(s.acked, be.Uint32(sack)) {
 		return nil
 	}

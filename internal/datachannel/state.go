@@ -34,7 +34,7 @@ func (a *Association) Outgrown() bool { return a.changed || a.out.next()-a.promi
 func (a *Association) Export() *livekitpb.Association {
 	state := &livekitpb.Association{
 		OwnTag: a.ownTag, PeerTag: a.packets.tag, Channels: a.channels, NextTsn: a.out.next(), Received: a.in.received,
-		Settled: uint64(a.in.settled), Exact: true, Leaping: a.leaping, Seeking: a.in.seeking, Inherited: a.in.inherited,
+		Settled: uint64(a.in.settled), Exact: true, Leaping: a.leaping, Seeking: a.in.seeking, Inherited: a.in.inherited, Placed: a.in.placed,
 	}
 	for _, c := range slices.Concat(a.in.held, a.in.early) {
 		state.Incoming = append(state.Incoming, c.chunk)
@@ -55,7 +55,7 @@ func Restore(now time.Time, cfg Config, state *livekitpb.Association) *Associati
 	}
 	r := &a.in
 	a.leaping, r.inherited, r.seeking, r.suspended = state.Leaping, state.Inherited, state.Seeking, true
-	r.acks.urgent = true
+	r.acks.urgent, r.placed = true, state.Placed
 	r.received, r.settled, r.next = state.Received, Mark(state.Settled), uint32(state.Settled)
 	for _, c := range state.Incoming {
 		r.insert(a.arrive(now, c))
@@ -71,8 +71,20 @@ func Restore(now time.Time, cfg Config, state *livekitpb.Association) *Associati
 	return a
 }
 
+// Acknowledged returns the TSN through which the client has been told that its chunks are safe. It reports false if a predecessor may have said more.
+func (a *Association) Acknowledged() (tsn uint32, known bool) { return a.in.told, a.in.hasTold && !a.in.seeking }
+
+// GoOnFrom takes what Acknowledged had returned at a crashed predecessor's last packet. The client then drops no SACK as old, and nothing need be guessed.
+func (a *Association) GoOnFrom(tsn uint32) {
+	a.in.skipThrough(tsn)
+	a.in.seeking, a.in.placed = false, true
+}
+
 // skipped returns the streams and SSNs for a FORWARD TSN. Otherwise only unordered messages are abandoned, which have none.
 func (a *Association) skipped() (list []byte) {
+	if a.repeats != nil {
+		return a.repeats.skipped()
+	}
 	if a.leaping {
 		for _, c := range a.channels {
 			list = be.AppendUint32(list, c.Stream<<16|(c.NextSsn-1)&0xffff)

@@ -816,6 +816,7 @@ type Dtls struct {
 	// A datagram says how far her messages have come, as a Recalled does. The last release sets neither.
 	AcknowledgedThrough uint64 `protobuf:"varint,840,opt,name=acknowledged_through,json=acknowledgedThrough,proto3" json:"acknowledged_through,omitempty"`
 	SentThrough         uint64 `protobuf:"varint,841,opt,name=sent_through,json=sentThrough,proto3" json:"sent_through,omitempty"`
+	ChannelState        []byte `protobuf:"bytes,960,opt,name=channel_state,json=channelState,proto3" json:"channel_state,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -914,6 +915,13 @@ func (x *Dtls) GetSentThrough() uint64 {
 		return x.SentThrough
 	}
 	return 0
+}
+
+func (x *Dtls) GetChannelState() []byte {
+	if x != nil {
+		return x.ChannelState
+	}
+	return nil
 }
 
 type isDtls_Kind interface {
@@ -2494,7 +2502,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"assignment\x18\x01 \x01(\v2\x19.lantern.admin.AssignmentR\n" +
 	"assignment\x12\x1d\n" +
 	"\n" +
-	"sealed_url\x18\x02 \x01(\fR\tsealedUrl\"\xf1\x01\n" +
+	"sealed_url\x18\x02 \x01(\fR\tsealedUrl\"\x97\x02\n" +
 	"\x04Dtls\x12\x1c\n" +
 	"\bdatagram\x18\x01 \x01(\fH\x00R\bdatagram\x12\x14\n" +
 	"\x04keys\x18\x02 \x01(\fH\x00R\x04keys\x12\x1d\n" +
@@ -2502,7 +2510,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x06recall\x18\xd9\x04 \x01(\bH\x00R\x06recall\x12\x1b\n" +
 	"\arestart\x18\xda\x04 \x01(\bH\x00R\arestart\x122\n" +
 	"\x14acknowledged_through\x18\xc8\x06 \x01(\x04R\x13acknowledgedThrough\x12\"\n" +
-	"\fsent_through\x18\xc9\x06 \x01(\x04R\vsentThroughB\x06\n" +
+	"\fsent_through\x18\xc9\x06 \x01(\x04R\vsentThrough\x12$\n" +
+	"\rchannel_state\x18\xc0\a \x01(\fR\fchannelStateB\x06\n" +
 	"\x04kind\"m\n" +
 	"\tEvictions\x12#\n" +
 	"\x02of\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x02of\x12;\n" +

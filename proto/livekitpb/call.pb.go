@@ -64,6 +64,7 @@ type Call struct {
 	Told *Told `protobuf:"bytes,21,opt,name=told,proto3" json:"told,omitempty"`
 	// Chunks of the client's that have been acknowledged, though no log has them yet.
 	Carried       []*Association_Chunk `protobuf:"bytes,22,rep,name=carried,proto3" json:"carried,omitempty"`
+	Flight        *Flight              `protobuf:"bytes,960,opt,name=flight,proto3" json:"flight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,6 +246,155 @@ func (x *Call) GetCarried() []*Association_Chunk {
 	return nil
 }
 
+func (x *Call) GetFlight() *Flight {
+	if x != nil {
+		return x.Flight
+	}
+	return nil
+}
+
+// Flight says which TSNs and SSNs the packets have that a client has yet to acknowledge. Their contents are in her feed.
+type Flight struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first packet's position, and where it begins.
+	First  uint64 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Tsn    uint32 `protobuf:"fixed32,2,opt,name=tsn,proto3" json:"tsn,omitempty"`
+	Stream uint32 `protobuf:"varint,3,opt,name=stream,proto3" json:"stream,omitempty"`
+	Ssn    uint32 `protobuf:"varint,4,opt,name=ssn,proto3" json:"ssn,omitempty"`
+	// In turns, a count of packets that follow each other directly, and a count of other TSNs.
+	Runs []uint32 `protobuf:"varint,5,rep,packed,name=runs,proto3" json:"runs,omitempty"`
+	// The sum of the packets' CRC-32Cs. A successor that encodes one differently cannot repeat them.
+	Checksum      uint32 `protobuf:"fixed32,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Flight) Reset() {
+	*x = Flight{}
+	mi := &file_livekitpb_call_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Flight) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Flight) ProtoMessage() {}
+
+func (x *Flight) ProtoReflect() protoreflect.Message {
+	mi := &file_livekitpb_call_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Flight.ProtoReflect.Descriptor instead.
+func (*Flight) Descriptor() ([]byte, []int) {
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Flight) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Flight) GetTsn() uint32 {
+	if x != nil {
+		return x.Tsn
+	}
+	return 0
+}
+
+func (x *Flight) GetStream() uint32 {
+	if x != nil {
+		return x.Stream
+	}
+	return 0
+}
+
+func (x *Flight) GetSsn() uint32 {
+	if x != nil {
+		return x.Ssn
+	}
+	return 0
+}
+
+func (x *Flight) GetRuns() []uint32 {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *Flight) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+// ChannelState goes to the room's owner with each datagram for a client, and a successor recalls the last.
+type ChannelState struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Flight *Flight                `protobuf:"bytes,1,opt,name=flight,proto3" json:"flight,omitempty"`
+	// The client's TSN through which all has been acknowledged. It is unset if a predecessor may have acknowledged more.
+	Acknowledged  *uint32 `protobuf:"fixed32,2,opt,name=acknowledged,proto3,oneof" json:"acknowledged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChannelState) Reset() {
+	*x = ChannelState{}
+	mi := &file_livekitpb_call_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChannelState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChannelState) ProtoMessage() {}
+
+func (x *ChannelState) ProtoReflect() protoreflect.Message {
+	mi := &file_livekitpb_call_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChannelState.ProtoReflect.Descriptor instead.
+func (*ChannelState) Descriptor() ([]byte, []int) {
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ChannelState) GetFlight() *Flight {
+	if x != nil {
+		return x.Flight
+	}
+	return nil
+}
+
+func (x *ChannelState) GetAcknowledged() uint32 {
+	if x != nil && x.Acknowledged != nil {
+		return *x.Acknowledged
+	}
+	return 0
+}
+
 // Choices lists tracks by what the client has asked for.
 type Choices struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -258,7 +408,7 @@ type Choices struct {
 
 func (x *Choices) Reset() {
 	*x = Choices{}
-	mi := &file_livekitpb_call_proto_msgTypes[1]
+	mi := &file_livekitpb_call_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +420,7 @@ func (x *Choices) String() string {
 func (*Choices) ProtoMessage() {}
 
 func (x *Choices) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[1]
+	mi := &file_livekitpb_call_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +433,7 @@ func (x *Choices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choices.ProtoReflect.Descriptor instead.
 func (*Choices) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{1}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Choices) GetContrary() []uint32 {
@@ -312,7 +462,7 @@ type Told struct {
 
 func (x *Told) Reset() {
 	*x = Told{}
-	mi := &file_livekitpb_call_proto_msgTypes[2]
+	mi := &file_livekitpb_call_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +474,7 @@ func (x *Told) String() string {
 func (*Told) ProtoMessage() {}
 
 func (x *Told) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[2]
+	mi := &file_livekitpb_call_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +487,7 @@ func (x *Told) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Told.ProtoReflect.Descriptor instead.
 func (*Told) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{2}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Told) GetThrough() uint64 {
@@ -367,7 +517,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_livekitpb_call_proto_msgTypes[3]
+	mi := &file_livekitpb_call_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +529,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[3]
+	mi := &file_livekitpb_call_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +542,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{3}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Restart) GetPosition() uint64 {
@@ -427,7 +577,7 @@ type PeerConnection struct {
 
 func (x *PeerConnection) Reset() {
 	*x = PeerConnection{}
-	mi := &file_livekitpb_call_proto_msgTypes[4]
+	mi := &file_livekitpb_call_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +589,7 @@ func (x *PeerConnection) String() string {
 func (*PeerConnection) ProtoMessage() {}
 
 func (x *PeerConnection) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[4]
+	mi := &file_livekitpb_call_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +602,7 @@ func (x *PeerConnection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerConnection.ProtoReflect.Descriptor instead.
 func (*PeerConnection) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{4}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PeerConnection) GetResume() *signalpb.Resume {
@@ -520,7 +670,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_livekitpb_call_proto_msgTypes[5]
+	mi := &file_livekitpb_call_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +682,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[5]
+	mi := &file_livekitpb_call_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +695,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{5}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Records) GetWriteKey() []byte {
@@ -596,14 +746,16 @@ type Association struct {
 	// It has begun so at some time.
 	Inherited bool `protobuf:"varint,11,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	// The mark before which no message of the client's is needed any more.
-	Settled       uint64 `protobuf:"fixed64,12,opt,name=settled,proto3" json:"settled,omitempty"`
+	Settled uint64 `protobuf:"fixed64,12,opt,name=settled,proto3" json:"settled,omitempty"`
+	// It was told how far its crashed predecessor had acknowledged.
+	Placed        bool `protobuf:"varint,960,opt,name=placed,proto3" json:"placed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Association) Reset() {
 	*x = Association{}
-	mi := &file_livekitpb_call_proto_msgTypes[6]
+	mi := &file_livekitpb_call_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +767,7 @@ func (x *Association) String() string {
 func (*Association) ProtoMessage() {}
 
 func (x *Association) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[6]
+	mi := &file_livekitpb_call_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +780,7 @@ func (x *Association) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Association.ProtoReflect.Descriptor instead.
 func (*Association) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{6}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Association) GetOwnTag() uint32 {
@@ -715,6 +867,13 @@ func (x *Association) GetSettled() uint64 {
 	return 0
 }
 
+func (x *Association) GetPlaced() bool {
+	if x != nil {
+		return x.Placed
+	}
+	return false
+}
+
 type Publication struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Add      *AddTrack              `protobuf:"bytes,1,opt,name=add,proto3" json:"add,omitempty"`
@@ -735,7 +894,7 @@ type Publication struct {
 
 func (x *Publication) Reset() {
 	*x = Publication{}
-	mi := &file_livekitpb_call_proto_msgTypes[7]
+	mi := &file_livekitpb_call_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +906,7 @@ func (x *Publication) String() string {
 func (*Publication) ProtoMessage() {}
 
 func (x *Publication) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[7]
+	mi := &file_livekitpb_call_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +919,7 @@ func (x *Publication) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publication.ProtoReflect.Descriptor instead.
 func (*Publication) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{7}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Publication) GetAdd() *AddTrack {
@@ -839,7 +998,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_livekitpb_call_proto_msgTypes[8]
+	mi := &file_livekitpb_call_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +1010,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[8]
+	mi := &file_livekitpb_call_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +1023,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{8}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Placement) GetSlot() uint32 {
@@ -912,7 +1071,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_livekitpb_call_proto_msgTypes[9]
+	mi := &file_livekitpb_call_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1083,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[9]
+	mi := &file_livekitpb_call_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1096,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{9}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Handover) GetAsker() uint64 {
@@ -979,7 +1138,7 @@ type Association_Channel struct {
 
 func (x *Association_Channel) Reset() {
 	*x = Association_Channel{}
-	mi := &file_livekitpb_call_proto_msgTypes[11]
+	mi := &file_livekitpb_call_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1150,7 @@ func (x *Association_Channel) String() string {
 func (*Association_Channel) ProtoMessage() {}
 
 func (x *Association_Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[11]
+	mi := &file_livekitpb_call_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1163,7 @@ func (x *Association_Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Association_Channel.ProtoReflect.Descriptor instead.
 func (*Association_Channel) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{6, 0}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Association_Channel) GetStream() uint32 {
@@ -1042,7 +1201,7 @@ type Association_Chunk struct {
 
 func (x *Association_Chunk) Reset() {
 	*x = Association_Chunk{}
-	mi := &file_livekitpb_call_proto_msgTypes[12]
+	mi := &file_livekitpb_call_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1213,7 @@ func (x *Association_Chunk) String() string {
 func (*Association_Chunk) ProtoMessage() {}
 
 func (x *Association_Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_call_proto_msgTypes[12]
+	mi := &file_livekitpb_call_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1226,7 @@ func (x *Association_Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Association_Chunk.ProtoReflect.Descriptor instead.
 func (*Association_Chunk) Descriptor() ([]byte, []int) {
-	return file_livekitpb_call_proto_rawDescGZIP(), []int{6, 1}
+	return file_livekitpb_call_proto_rawDescGZIP(), []int{8, 1}
 }
 
 func (x *Association_Chunk) GetTsn() uint32 {
@@ -1116,7 +1275,7 @@ var File_livekitpb_call_proto protoreflect.FileDescriptor
 
 const file_livekitpb_call_proto_rawDesc = "" +
 	"\n" +
-	"\x14livekitpb/call.proto\x12\x0flantern.livekit\x1a\x13livekitpb/rtc.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xfe\a\n" +
+	"\x14livekitpb/call.proto\x12\x0flantern.livekit\x1a\x13livekitpb/rtc.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xb0\b\n" +
 	"\x04Call\x12A\n" +
 	"\vconnections\x18\x01 \x03(\v2\x1f.lantern.livekit.PeerConnectionR\vconnections\x12\x1c\n" +
 	"\tcommitted\x18\x03 \x01(\rR\tcommitted\x12@\n" +
@@ -1143,10 +1302,22 @@ const file_livekitpb_call_proto_rawDesc = "" +
 	"\achoices\x18\x13 \x01(\v2\x18.lantern.livekit.ChoicesR\achoices\x12G\n" +
 	"\x11reserved_sections\x18\x14 \x03(\v2\x1a.lantern.livekit.PlacementR\x10reservedSections\x12)\n" +
 	"\x04told\x18\x15 \x01(\v2\x15.lantern.livekit.ToldR\x04told\x12<\n" +
-	"\acarried\x18\x16 \x03(\v2\".lantern.livekit.Association.ChunkR\acarried\x1a9\n" +
+	"\acarried\x18\x16 \x03(\v2\".lantern.livekit.Association.ChunkR\acarried\x120\n" +
+	"\x06flight\x18\xc0\a \x01(\v2\x17.lantern.livekit.FlightR\x06flight\x1a9\n" +
 	"\vOrdersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\x02\x10\x03\"A\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\x02\x10\x03\"\x8a\x01\n" +
+	"\x06Flight\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
+	"\x03tsn\x18\x02 \x01(\aR\x03tsn\x12\x16\n" +
+	"\x06stream\x18\x03 \x01(\rR\x06stream\x12\x10\n" +
+	"\x03ssn\x18\x04 \x01(\rR\x03ssn\x12\x12\n" +
+	"\x04runs\x18\x05 \x03(\rR\x04runs\x12\x1a\n" +
+	"\bchecksum\x18\x06 \x01(\aR\bchecksum\"y\n" +
+	"\fChannelState\x12/\n" +
+	"\x06flight\x18\x01 \x01(\v2\x17.lantern.livekit.FlightR\x06flight\x12'\n" +
+	"\facknowledged\x18\x02 \x01(\aH\x00R\facknowledged\x88\x01\x01B\x0f\n" +
+	"\r_acknowledged\"A\n" +
 	"\aChoices\x12\x1a\n" +
 	"\bcontrary\x18\x01 \x03(\rR\bcontrary\x12\x1a\n" +
 	"\bdisabled\x18\x02 \x03(\rR\bdisabled\"8\n" +
@@ -1168,7 +1339,7 @@ const file_livekitpb_call_proto_rawDesc = "" +
 	"\twrite_key\x18\x01 \x01(\fR\bwriteKey\x12\x19\n" +
 	"\bread_key\x18\x02 \x01(\fR\areadKey\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\x04R\x04next\x12\x1a\n" +
-	"\breceived\x18\x04 \x01(\x04R\breceived\"\x9c\x05\n" +
+	"\breceived\x18\x04 \x01(\x04R\breceived\"\xb5\x05\n" +
 	"\vAssociation\x12\x17\n" +
 	"\aown_tag\x18\x01 \x01(\aR\x06ownTag\x12\x19\n" +
 	"\bpeer_tag\x18\x02 \x01(\aR\apeerTag\x12@\n" +
@@ -1182,7 +1353,8 @@ const file_livekitpb_call_proto_rawDesc = "" +
 	"\aseeking\x18\n" +
 	" \x01(\bR\aseeking\x12\x1c\n" +
 	"\tinherited\x18\v \x01(\bR\tinherited\x12\x18\n" +
-	"\asettled\x18\f \x01(\x06R\asettled\x1aR\n" +
+	"\asettled\x18\f \x01(\x06R\asettled\x12\x17\n" +
+	"\x06placed\x18\xc0\a \x01(\bR\x06placed\x1aR\n" +
 	"\aChannel\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x19\n" +
@@ -1228,54 +1400,58 @@ func file_livekitpb_call_proto_rawDescGZIP() []byte {
 	return file_livekitpb_call_proto_rawDescData
 }
 
-var file_livekitpb_call_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_livekitpb_call_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_livekitpb_call_proto_goTypes = []any{
 	(*Call)(nil),                // 0: lantern.livekit.Call
-	(*Choices)(nil),             // 1: lantern.livekit.Choices
-	(*Told)(nil),                // 2: lantern.livekit.Told
-	(*Restart)(nil),             // 3: lantern.livekit.Restart
-	(*PeerConnection)(nil),      // 4: lantern.livekit.PeerConnection
-	(*Records)(nil),             // 5: lantern.livekit.Records
-	(*Association)(nil),         // 6: lantern.livekit.Association
-	(*Publication)(nil),         // 7: lantern.livekit.Publication
-	(*Placement)(nil),           // 8: lantern.livekit.Placement
-	(*Handover)(nil),            // 9: lantern.livekit.Handover
-	nil,                         // 10: lantern.livekit.Call.OrdersEntry
-	(*Association_Channel)(nil), // 11: lantern.livekit.Association.Channel
-	(*Association_Chunk)(nil),   // 12: lantern.livekit.Association.Chunk
-	(*Audience)(nil),            // 13: lantern.livekit.Audience
-	(*UpdateSelf)(nil),          // 14: lantern.livekit.UpdateSelf
-	(*signalpb.Resume)(nil),     // 15: lantern.signal.Resume
-	(*AddTrack)(nil),            // 16: lantern.livekit.AddTrack
-	(*signalpb.Recalled)(nil),   // 17: lantern.signal.Recalled
+	(*Flight)(nil),              // 1: lantern.livekit.Flight
+	(*ChannelState)(nil),        // 2: lantern.livekit.ChannelState
+	(*Choices)(nil),             // 3: lantern.livekit.Choices
+	(*Told)(nil),                // 4: lantern.livekit.Told
+	(*Restart)(nil),             // 5: lantern.livekit.Restart
+	(*PeerConnection)(nil),      // 6: lantern.livekit.PeerConnection
+	(*Records)(nil),             // 7: lantern.livekit.Records
+	(*Association)(nil),         // 8: lantern.livekit.Association
+	(*Publication)(nil),         // 9: lantern.livekit.Publication
+	(*Placement)(nil),           // 10: lantern.livekit.Placement
+	(*Handover)(nil),            // 11: lantern.livekit.Handover
+	nil,                         // 12: lantern.livekit.Call.OrdersEntry
+	(*Association_Channel)(nil), // 13: lantern.livekit.Association.Channel
+	(*Association_Chunk)(nil),   // 14: lantern.livekit.Association.Chunk
+	(*Audience)(nil),            // 15: lantern.livekit.Audience
+	(*UpdateSelf)(nil),          // 16: lantern.livekit.UpdateSelf
+	(*signalpb.Resume)(nil),     // 17: lantern.signal.Resume
+	(*AddTrack)(nil),            // 18: lantern.livekit.AddTrack
+	(*signalpb.Recalled)(nil),   // 19: lantern.signal.Recalled
 }
 var file_livekitpb_call_proto_depIdxs = []int32{
-	4,  // 0: lantern.livekit.Call.connections:type_name -> lantern.livekit.PeerConnection
-	7,  // 1: lantern.livekit.Call.publications:type_name -> lantern.livekit.Publication
-	8,  // 2: lantern.livekit.Call.placements:type_name -> lantern.livekit.Placement
-	13, // 3: lantern.livekit.Call.audience:type_name -> lantern.livekit.Audience
-	10, // 4: lantern.livekit.Call.orders:type_name -> lantern.livekit.Call.OrdersEntry
-	3,  // 5: lantern.livekit.Call.restart:type_name -> lantern.livekit.Restart
-	14, // 6: lantern.livekit.Call.updates:type_name -> lantern.livekit.UpdateSelf
-	1,  // 7: lantern.livekit.Call.choices:type_name -> lantern.livekit.Choices
-	8,  // 8: lantern.livekit.Call.reserved_sections:type_name -> lantern.livekit.Placement
-	2,  // 9: lantern.livekit.Call.told:type_name -> lantern.livekit.Told
-	12, // 10: lantern.livekit.Call.carried:type_name -> lantern.livekit.Association.Chunk
-	15, // 11: lantern.livekit.PeerConnection.resume:type_name -> lantern.signal.Resume
-	5,  // 12: lantern.livekit.PeerConnection.records:type_name -> lantern.livekit.Records
-	6,  // 13: lantern.livekit.PeerConnection.association:type_name -> lantern.livekit.Association
-	11, // 14: lantern.livekit.Association.channels:type_name -> lantern.livekit.Association.Channel
-	12, // 15: lantern.livekit.Association.outgoing:type_name -> lantern.livekit.Association.Chunk
-	12, // 16: lantern.livekit.Association.incoming:type_name -> lantern.livekit.Association.Chunk
-	16, // 17: lantern.livekit.Publication.add:type_name -> lantern.livekit.AddTrack
-	0,  // 18: lantern.livekit.Handover.call:type_name -> lantern.livekit.Call
-	17, // 19: lantern.livekit.Handover.sessions:type_name -> lantern.signal.Recalled
-	14, // 20: lantern.livekit.Handover.updates:type_name -> lantern.livekit.UpdateSelf
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	6,  // 0: lantern.livekit.Call.connections:type_name -> lantern.livekit.PeerConnection
+	9,  // 1: lantern.livekit.Call.publications:type_name -> lantern.livekit.Publication
+	10, // 2: lantern.livekit.Call.placements:type_name -> lantern.livekit.Placement
+	15, // 3: lantern.livekit.Call.audience:type_name -> lantern.livekit.Audience
+	12, // 4: lantern.livekit.Call.orders:type_name -> lantern.livekit.Call.OrdersEntry
+	5,  // 5: lantern.livekit.Call.restart:type_name -> lantern.livekit.Restart
+	16, // 6: lantern.livekit.Call.updates:type_name -> lantern.livekit.UpdateSelf
+	3,  // 7: lantern.livekit.Call.choices:type_name -> lantern.livekit.Choices
+	10, // 8: lantern.livekit.Call.reserved_sections:type_name -> lantern.livekit.Placement
+	4,  // 9: lantern.livekit.Call.told:type_name -> lantern.livekit.Told
+	14, // 10: lantern.livekit.Call.carried:type_name -> lantern.livekit.Association.Chunk
+	1,  // 11: lantern.livekit.Call.flight:type_name -> lantern.livekit.Flight
+	1,  // 12: lantern.livekit.ChannelState.flight:type_name -> lantern.livekit.Flight
+	17, // 13: lantern.livekit.PeerConnection.resume:type_name -> lantern.signal.Resume
+	7,  // 14: lantern.livekit.PeerConnection.records:type_name -> lantern.livekit.Records
+	8,  // 15: lantern.livekit.PeerConnection.association:type_name -> lantern.livekit.Association
+	13, // 16: lantern.livekit.Association.channels:type_name -> lantern.livekit.Association.Channel
+	14, // 17: lantern.livekit.Association.outgoing:type_name -> lantern.livekit.Association.Chunk
+	14, // 18: lantern.livekit.Association.incoming:type_name -> lantern.livekit.Association.Chunk
+	18, // 19: lantern.livekit.Publication.add:type_name -> lantern.livekit.AddTrack
+	0,  // 20: lantern.livekit.Handover.call:type_name -> lantern.livekit.Call
+	19, // 21: lantern.livekit.Handover.sessions:type_name -> lantern.signal.Recalled
+	16, // 22: lantern.livekit.Handover.updates:type_name -> lantern.livekit.UpdateSelf
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_livekitpb_call_proto_init() }
@@ -1284,13 +1460,14 @@ func file_livekitpb_call_proto_init() {
 		return
 	}
 	file_livekitpb_rtc_proto_init()
+	file_livekitpb_call_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_livekitpb_call_proto_rawDesc), len(file_livekitpb_call_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
