@@ -354,7 +354,9 @@ func (p Place) Receipt() Receipt { return Receipt(p.TSN - 1) }
 func (a *Association) Delivered(r Receipt) bool { return !after(uint32(r), a.sending().acked) }
 
 // Sent reports whether all that a receipt stands for has been given to Write, or is in the packet that Write is being given.
-func (a *Association) Sent(r Receipt) bool { return a.Delivered(r) || !after(uint32(r), a.sending().sent) }
+func (a *Association) Sent(r Receipt) bool {
+	return a.Delivered(r) || !after(uint32(r), a.sending().sent)
+}
 
 // Pending returns about how many bytes the client has yet to acknowledge.
 func (a *Association) Pending() int { return a.out.bytes }

@@ -72,7 +72,9 @@ func Restore(now time.Time, cfg Config, state *livekitpb.Association) *Associati
 }
 
 // Acknowledged returns the TSN through which the client has been told that its chunks are safe. It reports false if a predecessor may have said more.
-func (a *Association) Acknowledged() (tsn uint32, known bool) { return a.in.told, a.in.hasTold && !a.in.seeking }
+func (a *Association) Acknowledged() (tsn uint32, known bool) {
+	return a.in.told, a.in.hasTold && !a.in.seeking
+}
 
 // GoOnFrom takes what Acknowledged had returned at a crashed predecessor's last packet. The client then drops no SACK as old, and nothing need be guessed.
 func (a *Association) GoOnFrom(tsn uint32) {

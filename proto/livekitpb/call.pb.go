@@ -54,7 +54,7 @@ type Call struct {
 	// The last release sets none of the rest.
 	// How far the feed had been taken when the call was described.
 	Position uint64 `protobuf:"varint,17,opt,name=position,proto3" json:"position,omitempty"`
-	// Her changes of name, metadata and attributes that the room had yet to decide, in order. A token has only as many as fit.
+	// Her changes of name, metadata and attributes that the room had yet to decide, in order.
 	Updates []*UpdateSelf `protobuf:"bytes,18,rep,name=updates,proto3" json:"updates,omitempty"`
 	// Unset in a token if there are too many.
 	Choices *Choices `protobuf:"bytes,19,opt,name=choices,proto3" json:"choices,omitempty"`
@@ -63,8 +63,10 @@ type Call struct {
 	// Only in a token, and unset if too many departures are held back.
 	Told *Told `protobuf:"bytes,21,opt,name=told,proto3" json:"told,omitempty"`
 	// Chunks of the client's that have been acknowledged, though no log has them yet.
-	Carried       []*Association_Chunk `protobuf:"bytes,22,rep,name=carried,proto3" json:"carried,omitempty"`
-	Flight        *Flight              `protobuf:"bytes,960,opt,name=flight,proto3" json:"flight,omitempty"`
+	Carried []*Association_Chunk `protobuf:"bytes,22,rep,name=carried,proto3" json:"carried,omitempty"`
+	Flight  *Flight              `protobuf:"bytes,960,opt,name=flight,proto3" json:"flight,omitempty"`
+	// If this is not 0, each of the updates has only the values that no later one replaces, and they stand for so many.
+	FoldedUpdates uint32 `protobuf:"varint,961,opt,name=folded_updates,json=foldedUpdates,proto3" json:"folded_updates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +253,13 @@ func (x *Call) GetFlight() *Flight {
 		return x.Flight
 	}
 	return nil
+}
+
+func (x *Call) GetFoldedUpdates() uint32 {
+	if x != nil {
+		return x.FoldedUpdates
+	}
+	return 0
 }
 
 // Flight says which TSNs and SSNs the packets have that a client has yet to acknowledge. Their contents are in her feed.
@@ -1275,7 +1284,7 @@ var File_livekitpb_call_proto protoreflect.FileDescriptor
 
 const file_livekitpb_call_proto_rawDesc = "" +
 	"\n" +
-	"\x14livekitpb/call.proto\x12\x0flantern.livekit\x1a\x13livekitpb/rtc.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xb0\b\n" +
+	"\x14livekitpb/call.proto\x12\x0flantern.livekit\x1a\x13livekitpb/rtc.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xd8\b\n" +
 	"\x04Call\x12A\n" +
 	"\vconnections\x18\x01 \x03(\v2\x1f.lantern.livekit.PeerConnectionR\vconnections\x12\x1c\n" +
 	"\tcommitted\x18\x03 \x01(\rR\tcommitted\x12@\n" +
@@ -1303,7 +1312,8 @@ const file_livekitpb_call_proto_rawDesc = "" +
 	"\x11reserved_sections\x18\x14 \x03(\v2\x1a.lantern.livekit.PlacementR\x10reservedSections\x12)\n" +
 	"\x04told\x18\x15 \x01(\v2\x15.lantern.livekit.ToldR\x04told\x12<\n" +
 	"\acarried\x18\x16 \x03(\v2\".lantern.livekit.Association.ChunkR\acarried\x120\n" +
-	"\x06flight\x18\xc0\a \x01(\v2\x17.lantern.livekit.FlightR\x06flight\x1a9\n" +
+	"\x06flight\x18\xc0\a \x01(\v2\x17.lantern.livekit.FlightR\x06flight\x12&\n" +
+	"\x0efolded_updates\x18\xc1\a \x01(\rR\rfoldedUpdates\x1a9\n" +
 	"\vOrdersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\x02\x10\x03\"\x8a\x01\n" +

@@ -2,10 +2,13 @@ package rtc
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/lanternwork/lantern/internal/livekit/access"
+	"github.com/lanternwork/lantern/proto/livekitpb"
 )
 
 const mayUpdate = `attributes{key:"livekit.can_update" value:"true"}`
@@ -82,6 +85,55 @@ func TestATokenStaysSmallHoweverManyUpdatesWait(t *testing.T) {
 		b.save()
 		if size := len(b.lastToken().Call); size > 3<<10 {
 			t.Errorf("her token's summary has %d bytes", size)
+		}
+	})
+}
+
+func TestACrashLosesNoUpdateThatIsTooLargeForAToken(t *testing.T) {
+	withUpdates(t, func(b *bench) {
+		large := strings.Repeat("x", maxUnfolded)
+		b.setsHand(large)
+		if got := b.rebuilds(b.lastToken(), "", "").hands(); got != large {
+			t.Errorf("the room takes %d bytes", len(got))
+		}
+	})
+}
+
+// She raises and lowers her hand, so an event's value does not say which update it decides.
+func TestAfterCrashesHerLastValuesHoldHoweverManyFoldedUpdatesHadCommitted(t *testing.T) {
+	const own = `events{actor:3 counter:9 attributes{values{key:"hand" value:"up"}}}`
+	padding := strings.Repeat("x", maxUnfolded)
+	for committed, want := range []string{"m up", "m up", "m up", "m up", "", ""} {
+		withUpdates(t, func(b *bench) {
+			b.clientSays(`update_self{metadata:"m"}`)
+			b.setsHand("up", padding, "up")
+			first := b.rebuilds(b.lastToken(), strings.Repeat(own, committed/2), "")
+			second := first.rebuilds(first.lastToken(), strings.Repeat(own, committed-committed/2), "")
+			var got []string
+			for _, change := range second.commit() {
+				got = slices.AppendSeq(got, maps.Values(change.GetAttributes().GetValues()))
+			}
+			if strings.Join(got, " ") != want {
+				t.Errorf("after %d of 4 had committed, the room takes %q", committed, got)
+			}
+		})
+	}
+}
+
+func TestAnUpdateThatNoTokenCouldHoldIsRefusedAtOnce(t *testing.T) {
+	withUpdates(t, func(b *bench) {
+		for key := range 6 {
+			b.clientSays(fmt.Sprintf(`update_self{request:%d attributes{key:"%[1]d" value:%q}}`, key, strings.Repeat("x", 4000)))
+		}
+		var refused []uint32
+		for _, m := range b.told() {
+			if m.GetOutcome().GetCode() == livekitpb.Outcome_CODE_LIMIT {
+				refused = append(refused, m.GetOutcome().GetRequest())
+			}
+		}
+		b.save()
+		if kept := len(b.rebuilds(b.lastToken(), "", "").profile.open); kept != 4 || !slices.Equal(refused, []uint32{4, 5}) {
+			t.Errorf("a successor has %d updates, and she was refused %v", kept, refused)
 		}
 	})
 }

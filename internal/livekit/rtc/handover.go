@@ -64,9 +64,10 @@ func (c *call) describe(whole bool) *livekitpb.Call {
 	state := &livekitpb.Call{
 		Committed: c.messages.outbox.decided, Restart: c.messages.order.restart, Serial: c.publications.serial,
 		Offers: n.offers, AutoSubscribe: c.hello.GetSettings().GetAutoSubscribe(), Orders: c.subscriptions.orders,
-		Position: c.position, Updates: c.profile.describe(whole), Choices: c.subscriptions.choices(whole), ReservedSections: c.subscriptions.reserved,
+		Position: c.position, Choices: c.subscriptions.choices(whole), ReservedSections: c.subscriptions.reserved,
 		Carried: c.messages.carried(),
 	}
+	state.Updates, state.FoldedUpdates = c.profile.describe(whole)
 	for _, conn := range c.connections() {
 		state.Connections = append(state.Connections, conn.describe(whole))
 	}
@@ -120,7 +121,8 @@ func (c *call) handOver(encoded []byte) {
 	if asker == 0 || !c.movable() {
 		return
 	}
-	answer := &livekitpb.Handover{Asker: asker, Call: c.describe(true), Updates: c.profile.open}
+	state := c.describe(true)
+	answer := &livekitpb.Handover{Asker: asker, Call: state, Updates: state.Updates}
 	for _, conn := range c.connections() {
 		answer.Sessions = append(answer.Sessions, c.recalled(conn))
 	}

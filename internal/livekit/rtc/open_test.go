@@ -1,7 +1,6 @@
 package rtc
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -23,17 +22,6 @@ func TestTheGoSDKGetsAPacketThatTheNetworkLostBeforeACrash(t *testing.T) {
 	if got := b.client.payloads(); got != "xy" {
 		t.Errorf("the client has %q", got)
 	}
-}
-
-func TestACrashLosesNoUpdateThatIsTooLargeForAToken(t *testing.T) {
-	knownbug.Expect(t, "the room takes 0 bytes")
-	withUpdates(t, func(b *bench) {
-		large := strings.Repeat("x", maxTokenUpdates)
-		b.setsHand(large)
-		if got := b.rebuilds(b.lastToken(), "", "").hands(); got != large {
-			t.Errorf("the room takes %d bytes", len(got))
-		}
-	})
 }
 
 // Her socket has broken unnoticed, and she sends more behind a packet that she holds back than a gateway keeps.

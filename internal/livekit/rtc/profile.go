@@ -3,26 +3,23 @@ package rtc
 import (
 	"maps"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/lanternwork/lantern/internal/livekit/model"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// maxTokenUpdates is in bytes. Proxies limit the size of a request, and so of a token.
-const maxTokenUpdates = 2 << 10
-
 // profile changes the participant's own name, metadata and attributes.
 type profile struct {
 	*participantSession
 	changes *queue
 	// open has the updates that the room has yet to decide, in order. Every description of the call has them.
-	open []*livekitpb.UpdateSelf
+	open waitingUpdates
 	// fencing says that an earlier gateway's requests may yet commit. It has left the first inherited of open, and none is asked for meanwhile.
 	fencing   bool
 	inherited int
+	// foldedFrom is how many undecided updates the inherited ones stand for, or 0 if they are as she has sent them.
+	foldedFrom int
 }
 
 func (p *profile) answer(m *livekitpb.UpdateSelf, code livekitpb.Outcome_Code, message string) {
@@ -47,7 +44,12 @@ func (p *profile) update(m *livekitpb.UpdateSelf) {
 		p.answer(m, livekitpb.Outcome_CODE_LIMIT, err.Error())
 		return
 	}
-	p.open, p.unsaved = append(p.open, m), true
+	open := p.open.with(m)
+	if sizeOf(open.folded()) > maxFolded {
+		p.answer(m, livekitpb.Outcome_CODE_LIMIT, "too many changes of different attributes are waiting for the room")
+		return
+	}
+	p.open, p.unsaved = open, true
 	if !p.fencing {
 		p.ask(m, values)
 	} else if len(p.open) > maxQueued {
@@ -77,20 +79,22 @@ func (p *profile) ask(m *livekitpb.UpdateSelf, values map[string]string) {
 	})
 }
 
-// describe returns the open updates, or for a token the first of them that fit.
-func (p *profile) describe(whole bool) []*livekitpb.UpdateSelf {
-	size := 0
-	for i := range p.open {
-		size += proto.Size(&livekitpb.Call{Updates: p.open[i : i+1]})
-		if size > maxTokenUpdates && !whole {
-			return p.open[:i]
-		}
+func (p *profile) restore(state *livekitpb.Call) {
+	for _, m := range state.Updates {
+		p.open = p.open.with(m)
 	}
-	return p.open
+	p.inherited, p.foldedFrom, p.fencing = len(p.open), int(state.FoldedUpdates), true
 }
 
-func (p *profile) restore(open []*livekitpb.UpdateSelf) {
-	p.open, p.inherited, p.fencing = open, len(open), true
+// describe returns the open updates, which a token has folded if they are large. It then also returns how many they stand for.
+func (p *profile) describe(whole bool) (updates []*livekitpb.UpdateSelf, foldedFrom uint32) {
+	count, asked := len(p.open), p.open.asked()
+	if p.foldedFrom > 0 {
+		count += p.foldedFrom - p.inherited
+	} else if whole || sizeOf(asked) <= maxUnfolded {
+		return asked, 0
+	}
+	return p.open.folded(), uint32(count)
 }
 
 // note strikes off the inherited updates that an event from after their description decides. Those before its own have been
@@ -99,13 +103,26 @@ func (p *profile) note(event *signalpb.Event) {
 	if event.GetAttributes() == nil || event.GetActor() != p.self.GetId() {
 		return
 	}
+	if p.foldedFrom > 0 {
+		p.noteFolded()
+		return
+	}
 	for p.inherited > 0 {
-		m := p.open[0]
+		m := p.open[0].asked
 		p.open, p.inherited = p.open[1:], p.inherited-1
 		if asksFor(m, event.GetAttributes().GetValues()) {
 			p.post(func() { p.answer(m, livekitpb.Outcome_CODE_OK, "") })
 			return
 		}
+	}
+}
+
+// noteFolded can only count, since an event may be that of an update which was folded away. Until
+// all have committed, all are asked for again. That changes nothing twice, since they hold only last values.
+func (p *profile) noteFolded() {
+	p.foldedFrom--
+	if p.foldedFrom == 0 {
+		p.open, p.inherited = p.open[p.inherited:], 0
 	}
 }
 
@@ -121,8 +138,8 @@ func asksFor(m *livekitpb.UpdateSelf, changed map[string]string) bool {
 
 // fenced follows the last commit that an earlier gateway can have caused.
 func (p *profile) fenced() {
-	open := p.open
-	p.open, p.inherited, p.fencing = nil, 0, false
+	open := p.open.asked()
+	p.open, p.inherited, p.foldedFrom, p.fencing = nil, 0, 0, false
 	for _, m := range open {
 		p.update(m)
 	}

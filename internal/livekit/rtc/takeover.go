@@ -160,7 +160,7 @@ func (t *takeover) build(now time.Time) error {
 	}
 	c.tokenReadsFrom, c.news.known = summary.Connections[0].Resume.Position, 0
 	c.negotiator.restore(t.state)
-	c.profile.restore(t.state.Updates)
+	c.profile.restore(t.state)
 	c.publications.restore(t.state)
 	c.subscriptions.restore(t.state, last.has.GetSubscriptions())
 	c.messages.fencing, c.messages.order.last, c.messages.outbox.decided = true, t.state.Committed, t.state.Committed
