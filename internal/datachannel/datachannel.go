@@ -163,10 +163,7 @@ func (a *Association) establish() {
 // takeSack fails if the client has come beyond the ceilings. Somebody else has then gone on from the same summary, and what follows would pass for copies.
 func (a *Association) takeSack(now time.Time, sack []byte) error {
 	if a.repeats != nil && a.repeats.takeSack(now, sack) {
-		a.answers++
-		if a.repeats.done() {
-			a.repeats = nil
-		}
+		a.repeats = nil
 	}
 	before := a.out.acked
 	if err := a.out.takeSack(now, sack); err != nil || a.out.acked == before {

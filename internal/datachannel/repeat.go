@@ -54,18 +54,16 @@ func (a *Association) Repeat(at Place, message []byte) {
 // Leaping reports that the client has yet to follow this process from a summary.
 func (a *Association) Leaping() bool { return a.leaping }
 
-// takeSack reports whether the client has acknowledged more. It may be beyond the queue, by what the predecessor has sent.
-func (r *repeater) takeSack(now time.Time, sack []byte) (progress bool) {
-	before := r.acked
+// takeSack reports whether the client has all. It may be beyond the queue, by what the predecessor has sent.
+func (r *repeater) takeSack(now time.Time, sack []byte) (done bool) {
 	if len(sack) >= gapsAt && !after(r.end-1, be.Uint32(sack)) {
-		r.acked = r.end - 1
-	} else if err := r.sender.takeSack(now, sack); err != nil && len(r.queue) > 0 {
+		return true
+	}
+	if beyond := r.sender.takeSack(now, sack) != nil; beyond && len(r.queue) > 0 {
 		r.advance(now, len(r.queue), false)
 	}
-	return r.acked != before
+	return false
 }
-
-func (r *repeater) done() bool { return r.acked == r.end-1 }
 
 // skipped lists the SSN before the first, in case the client lacks the message that opened the channel.
 func (r *repeater) skipped() []byte { return words(r.first.Stream<<16 | (r.first.SSN-1)&0xffff) }

@@ -141,10 +141,12 @@ func TestAnOwnerRecallsHowFarHerMessagesHaveComeByTheLastDatagram(t *testing.T) 
 	atDesk(t, func(d *desk) {
 		ada := d.joinWithGatewayDTLS("ada")
 		recalledAfter := func(acknowledged, sent uint64) string {
-			ada.sendDTLS(&clusterpb.Dtls{Kind: &clusterpb.Dtls_Datagram{Datagram: []byte("x")}, AcknowledgedThrough: acknowledged, SentThrough: sent})
+			state := fmt.Append(nil, "after ", sent)
+			ada.sendDTLS(&clusterpb.Dtls{Kind: &clusterpb.Dtls_Datagram{Datagram: []byte("x")}, AcknowledgedThrough: acknowledged, SentThrough: sent, ChannelState: state})
 			d.w.Run(time.Second)
 			ada.sendDTLS(&clusterpb.Dtls{Kind: &clusterpb.Dtls_Recall{Recall: true}})
 			recalled := ada.ofCalls[len(ada.ofCalls)-1].GetRecalled()
+			expect(t, "the state of her channels", string(recalled.ChannelState), string(state))
 			return fmt.Sprint(recalled.AcknowledgedThrough, recalled.SentThrough, recalled.SentAgeMs/1000)
 		}
 		expect(t, "after a packet", recalledAfter(4, 5), "4 5 1")

@@ -1648,7 +1648,9 @@ type Recalled struct {
 	AcknowledgedThrough uint64 `protobuf:"varint,840,opt,name=acknowledged_through,json=acknowledgedThrough,proto3" json:"acknowledged_through,omitempty"`
 	SentThrough         uint64 `protobuf:"varint,841,opt,name=sent_through,json=sentThrough,proto3" json:"sent_through,omitempty"`
 	// For how long sent_through has stood still.
-	SentAgeMs     uint32 `protobuf:"varint,842,opt,name=sent_age_ms,json=sentAgeMs,proto3" json:"sent_age_ms,omitempty"`
+	SentAgeMs uint32 `protobuf:"varint,842,opt,name=sent_age_ms,json=sentAgeMs,proto3" json:"sent_age_ms,omitempty"`
+	// What else that datagram said of her data channels. Only gateways read it.
+	ChannelState  []byte `protobuf:"bytes,960,opt,name=channel_state,json=channelState,proto3" json:"channel_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1751,6 +1753,13 @@ func (x *Recalled) GetSentAgeMs() uint32 {
 		return x.SentAgeMs
 	}
 	return 0
+}
+
+func (x *Recalled) GetChannelState() []byte {
+	if x != nil {
+		return x.ChannelState
+	}
+	return nil
 }
 
 // Request asks for a change. Its answer is the feed event with its counter.
@@ -3086,7 +3095,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\aConfirm\x12\x14\n" +
 	"\x05ssrcs\x18\x01 \x03(\rR\x05ssrcs\x12\x15\n" +
 	"\x05spent\x18\xd8\x04 \x03(\rR\x05spent\x12\x19\n" +
-	"\astandby\x18\xd9\x04 \x01(\x06R\astandby\"\xb8\x03\n" +
+	"\astandby\x18\xd9\x04 \x01(\x06R\astandby\"\xde\x03\n" +
 	"\bRecalled\x12.\n" +
 	"\x06roster\x18\x01 \x01(\v2\x16.lantern.signal.RosterR\x06roster\x12/\n" +
 	"\x04self\x18\x02 \x01(\v2\x1b.lantern.signal.ParticipantR\x04self\x127\n" +
@@ -3098,7 +3107,8 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"fedThrough\x122\n" +
 	"\x14acknowledged_through\x18\xc8\x06 \x01(\x04R\x13acknowledgedThrough\x12\"\n" +
 	"\fsent_through\x18\xc9\x06 \x01(\x04R\vsentThrough\x12\x1f\n" +
-	"\vsent_age_ms\x18\xca\x06 \x01(\rR\tsentAgeMs\"\xd8\x01\n" +
+	"\vsent_age_ms\x18\xca\x06 \x01(\rR\tsentAgeMs\x12$\n" +
+	"\rchannel_state\x18\xc0\a \x01(\fR\fchannelState\"\xd8\x01\n" +
 	"\aRequest\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12\x1e\n" +
 	"\n" +

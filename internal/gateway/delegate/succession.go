@@ -25,8 +25,10 @@ func (d *Delegate) ResumptionAt(position uint64) *signalpb.Resume {
 func (d *Delegate) KeepFeedAfter(position uint64) { d.session.HasRead(position) }
 
 // SendData is SendDTLS for a datagram of the data channels. It says how far her messages have come, which a successor can recall.
-func (d *Delegate) SendData(datagram []byte, acknowledged, sent uint64) {
-	d.session.SendDTLS(0, &clusterpb.Dtls{Kind: &clusterpb.Dtls_Datagram{Datagram: datagram}, AcknowledgedThrough: acknowledged, SentThrough: sent})
+func (d *Delegate) SendData(datagram []byte, acknowledged, sent uint64, channelState []byte) {
+	d.session.SendDTLS(0, &clusterpb.Dtls{
+		Kind: &clusterpb.Dtls_Datagram{Datagram: datagram}, AcknowledgedThrough: acknowledged, SentThrough: sent, ChannelState: channelState,
+	})
 }
 
 // Recall asks the owner for a Recalled. That may be dropped.

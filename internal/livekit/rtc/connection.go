@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/datachannel"
 	"github.com/lanternwork/lantern/internal/gateway/delegate"
+	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/media/handshake"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/sdp"
@@ -80,7 +81,7 @@ func (c *connection) channelConfig() datachannel.Config {
 		Write: func(packet []byte) {
 			if c.records != nil {
 				acknowledged, sent := c.deliveries.progress()
-				c.session.SendData(c.records.Seal(packet), acknowledged, sent)
+				c.session.SendData(c.records.Seal(packet), acknowledged, sent, session.Encode(c.channelState()))
 			}
 		},
 	}
@@ -88,6 +89,18 @@ func (c *connection) channelConfig() datachannel.Config {
 		cfg.Own = []string{reliableLabel, lossyLabel}
 	}
 	return cfg
+}
+
+// channelState returns what a successor should know of the datagram that is being sent.
+func (c *connection) channelState() *livekitpb.ChannelState {
+	state := new(livekitpb.ChannelState)
+	if tsn, known := c.channels.Acknowledged(); known {
+		state.Acknowledged = &tsn
+	}
+	if c.deliveries != nil {
+		state.Flight = c.deliveries.flight.describe()
+	}
+	return state
 }
 
 // present returns the endpoint by the newest route.

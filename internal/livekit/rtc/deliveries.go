@@ -2,6 +2,7 @@ package rtc
 
 import (
 	"cmp"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"sort"
@@ -40,6 +41,8 @@ type deliveries struct {
 	sent      []parcel
 	held      []*packet
 	heldBytes int
+	// flight has the places of the sent ones, and of the first held ones if a crashed gateway had sent those.
+	flight flight
 	// lossy has the lossy packets that wait for the client to know their senders, and lossyBytes their size.
 	lossy      []*packet
 	lossyBytes int
@@ -52,7 +55,9 @@ type deliveries struct {
 	// handingOver has the senders of the packets that it has just acknowledged, and until when its SDK may still hold those.
 	handingOver map[uint32]time.Time
 	// handed stands for the packets through had that the last gateway has handed over with its SCTP, or is nil.
-	handed *datachannel.Receipt
+	// The client had already acknowledged those through handedAcked.
+	handed      *datachannel.Receipt
+	handedAcked uint64
 	// inheriting says that the client may have had some of the held packets from another gateway. Until waits, it has time to say which.
 	inheriting bool
 	waits      time.Time
@@ -82,7 +87,11 @@ func (ds *deliveries) add(event *signalpb.Event, listed *signalpb.Participant) {
 	}
 	p := ds.server.packets.share(ds.meeting, event, listed, func() *packet {
 		encoded := ds.encode(cmp.Or(listed, ds.sender(event.GetActor())), event.GetMessage(), position)
-		return &packet{position: position, sender: listed.GetId(), fromServer: event.GetActor() == 0, encoded: encoded}
+		p := &packet{position: position, sender: listed.GetId(), encoded: encoded, checksum: crc32.Checksum(encoded, castagnoli)}
+		if event.GetActor() == 0 {
+			p.trailer = session.Encode(&livekitpb.DataPacket{ParticipantSid: ds.meeting.ParticipantSID(0), Sequence: uint32(position)})
+		}
+		return p
 	})
 	if p.encoded == nil {
 		return
@@ -109,7 +118,7 @@ func (ds *deliveries) addLossy(m *signalpb.LossyMessage) {
 }
 
 func (ds *deliveries) sendLossy(encoded []byte) {
-	if ds.to.channels.Pending() < lossyBacklog {
+	if ds.to.channels.Pending() < lossyBacklog && !ds.flight.crowded() {
 		ds.to.channels.Send(lossyLabel, encoded)
 	}
 }
@@ -128,23 +137,30 @@ func (ds *deliveries) flushLossy() {
 // settle forgets the packets that the client has acknowledged.
 func (ds *deliveries) settle() {
 	maps.DeleteFunc(ds.handingOver, func(_ uint32, until time.Time) bool { return !ds.now.Before(until) })
-	for len(ds.sent) > 0 && ds.to.channels.Delivered(ds.sent[0].receipt) {
+	for len(ds.sent) > 0 && (ds.sent[0].position <= ds.handedAcked || ds.to.channels.Delivered(ds.sent[0].receipt)) {
 		ds.had, ds.delivered = max(ds.had, ds.sent[0].position), ds.now
 		if wait := ds.hello.handOverTime(); wait > 0 {
 			ds.handingOver[ds.sent[0].sender] = ds.now.Add(wait)
 		}
+		ds.flight.forgetThrough(ds.sent[0].position)
 		ds.sent[0], ds.sent = parcel{}, ds.sent[1:]
 	}
 }
 
 // takeBack has the packets sent again that were in the hands of an association which is gone.
 func (ds *deliveries) takeBack() {
-	var again []*packet
-	for _, p := range ds.sent {
-		again = append(again, p.packet)
+	again := ds.sentPackets()
+	for _, p := range again {
 		ds.had, ds.heldBytes = min(ds.had, p.position-1), ds.heldBytes+len(p.encoded)
 	}
-	ds.sent, ds.held, ds.handed = nil, append(again, ds.held...), nil
+	ds.sent, ds.held, ds.handed, ds.flight = nil, append(again, ds.held...), nil, flight{}
+}
+
+func (ds *deliveries) sentPackets() (all []*packet) {
+	for _, p := range ds.sent {
+		all = append(all, p.packet)
+	}
+	return all
 }
 
 // flush returns when it can go on, or zero.
@@ -156,17 +172,30 @@ func (ds *deliveries) flush() time.Time {
 		switch {
 		case !ds.news.introduce(p.sender), ds.holdsBack(), renewing:
 			return time.Time{}
+		case ds.flight.owed > 0:
+			ds.sent = append(ds.sent, parcel{p, ds.repeat()})
 		case ds.awaitsSync():
 			return ds.waits
-		case !ds.to.channels.Send(reliableLabel, p.encoded):
+		case !ds.send(p):
 			return time.Time{}
-		case p.fromServer: // A client notes only the numbers of packets that have a sender, even empty ones.
-			ds.to.channels.Send(reliableLabel, session.Encode(&livekitpb.DataPacket{ParticipantSid: ds.meeting.ParticipantSID(0), Sequence: uint32(p.position)}))
 		}
-		ds.pop()
-		ds.sent, ds.inheriting = append(ds.sent, parcel{p, ds.to.channels.Receipt()}), false
+		ds.heldBytes -= len(p.encoded)
+		ds.held[0], ds.held = nil, ds.held[1:]
 	}
 	return time.Time{}
+}
+
+// send reports whether SCTP has taken the packet.
+func (ds *deliveries) send(p *packet) bool {
+	at := ds.to.channels.Next(reliableLabel)
+	for _, message := range p.messages() {
+		if !ds.to.channels.Send(reliableLabel, message) {
+			return false
+		}
+	}
+	ds.flight.add(place(p, at))
+	ds.sent, ds.inheriting = append(ds.sent, parcel{p, ds.to.channels.Receipt()}), false
+	return true
 }
 
 func (ds *deliveries) awaitsSync() bool { return ds.now.Before(ds.waits) }
@@ -174,9 +203,15 @@ func (ds *deliveries) awaitsSync() bool { return ds.now.Before(ds.waits) }
 // holdsBack reports that the client's token is to say exactly which packets it lacks.
 func (ds *deliveries) holdsBack() bool { return ds.withholding || ds.resuming }
 
-func (ds *deliveries) pop() {
-	ds.heldBytes -= len(ds.held[0].encoded)
-	ds.held[0], ds.held = nil, ds.held[1:]
+// skipThrough takes the client to have had some held packets. Those whose places are known are repeated all the same, since her SCTP knows best.
+func (ds *deliveries) skipThrough(position uint64) {
+	ds.had = max(ds.had, position)
+	from := ds.flight.owed
+	to := from
+	for ; to < len(ds.held) && ds.held[to].position <= ds.had; to++ {
+		ds.heldBytes -= len(ds.held[to].encoded)
+	}
+	ds.held = slices.Delete(ds.held, from, to)
 }
 
 // sync takes a resumed client's word for the packets that it has had.
@@ -186,16 +221,13 @@ func (ds *deliveries) sync(m *livekitpb.Sync) {
 	}
 	ds.inheriting, ds.waits, ds.unsaved = false, time.Time{}, true
 	if len(m.GetReceived()) == 0 {
-		ds.had = max(ds.had, ds.forgotten)
+		ds.skipThrough(ds.forgotten)
 	}
 	for _, received := range m.GetReceived() {
 		// No gateway has given a packet a number beyond the feed.
 		if position := ds.position&^(1<<32-1) | uint64(received.GetSequence()); position <= ds.position {
-			ds.had = max(ds.had, position)
+			ds.skipThrough(position)
 		}
-	}
-	for len(ds.held) > 0 && ds.held[0].position <= ds.had {
-		ds.pop()
 	}
 }
 

@@ -65,7 +65,7 @@ func (c *call) describe(whole bool) *livekitpb.Call {
 		Committed: c.messages.outbox.decided, Restart: c.messages.order.restart, Serial: c.publications.serial,
 		Offers: n.offers, AutoSubscribe: c.hello.GetSettings().GetAutoSubscribe(), Orders: c.subscriptions.orders,
 		Position: c.position, Choices: c.subscriptions.choices(whole), ReservedSections: c.subscriptions.reserved,
-		Carried: c.messages.carried(),
+		Carried: c.messages.carried(), Flight: c.deliveries.flight.describe(),
 	}
 	state.Updates, state.FoldedUpdates = c.profile.describe(whole)
 	for _, conn := range c.connections() {
@@ -75,7 +75,7 @@ func (c *call) describe(whole bool) *livekitpb.Call {
 	state.Connections[0].Resume.Position = min(state.Delivered, c.messages.notesFrom()) //mutant:notes-position
 	if whole {
 		state.Restricted, state.Audience = c.publications.restricted, c.publications.audience
-		state.Delivered = c.deliveries.unsent()
+		state.Delivered = c.deliveries.handedThrough()
 	} else {
 		state.Told = c.news.describeTold()
 	}
@@ -145,6 +145,9 @@ func (c *call) recalled(conn *connection) *signalpb.Recalled {
 	has := &signalpb.Recalled{Transport: conn.described, Counter: conn.session.NextCounter(), Roster: &signalpb.Roster{Position: conn.session.Position()}}
 	if conn == c.up {
 		has.Roster, has.Self = c.roster.At(c.meeting.MeetingID, conn.session.Position()), c.self
+	}
+	if conn == c.down {
+		has.AcknowledgedThrough = c.deliveries.acknowledged()
 	}
 	for i, s := range c.subscriptions.slots {
 		if conn == c.down && s.playing != 0 {

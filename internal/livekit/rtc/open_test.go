@@ -8,8 +8,8 @@ import (
 	"github.com/lanternwork/lantern/proto/livekitpb"
 )
 
-// The owner sends the datagram once more, which the bench leaves out: here the network loses that copy too.
-func TestTheGoSDKGetsAPacketThatTheNetworkLostBeforeACrash(t *testing.T) {
+// The owner that knew the packet's TSN has crashed with her gateway.
+func TestTheGoSDKGetsAPacketThatTheNetworkLostBeforeAWholeMachineFailed(t *testing.T) {
 	knownbug.Expect(t, `the client has "x"`)
 	b := benchOf(t, "go")
 	b.save()
@@ -17,7 +17,7 @@ func TestTheGoSDKGetsAPacketThatTheNetworkLostBeforeACrash(t *testing.T) {
 	b.getsFromBob("x")
 	b.client.deaf = true
 	b.getsFromBob("y")
-	b.client.deaf = false
+	b.client.deaf, b.lastData = false, nil
 	b.crashesAfter(claims, []string{"x", "y"}, 0).pass(2 * time.Second)
 	if got := b.client.payloads(); got != "xy" {
 		t.Errorf("the client has %q", got)
@@ -48,7 +48,7 @@ func TestNoPacketComesTwiceAfterAWholeMachineFailsInALongOutage(t *testing.T) {
 	b.save()
 	claims := b.lastToken()
 	b.getsFromBob("x")
-	b.lastData.AcknowledgedThrough, b.lastData.SentThrough = 0, 0
+	b.lastData = nil
 	next := b.crashesAfter(claims, []string{"x"}, 0)
 	next.clientSays(`sync{}`)
 	next.pass(5 * time.Second)

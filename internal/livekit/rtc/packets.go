@@ -1,6 +1,7 @@
 package rtc
 
 import (
+	"hash/crc32"
 	"runtime"
 	"sync"
 	"weak"
@@ -13,9 +14,22 @@ import (
 type packet struct {
 	position uint64
 	// sender is 0 for the app's server, and for somebody hidden, of whom no client is told.
-	sender     uint32
-	fromServer bool
-	encoded    []byte
+	sender uint32
+	// checksum is the CRC-32C of encoded.
+	checksum uint32
+	encoded  []byte
+	// trailer follows a packet from the app's server. It is empty but for its number, which a client notes only if there is a sender.
+	trailer []byte
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// messages returns what is sent on the data channel.
+func (p *packet) messages() [][]byte {
+	if p.trailer == nil {
+		return [][]byte{p.encoded}
+	}
+	return [][]byte{p.encoded, p.trailer}
 }
 
 // packets lets a gateway's calls share one packet for each message, as they share its event.

@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/prototext"
+
 	"github.com/lanternwork/lantern/internal/livekit/access"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // crashesAfter has a successor go on from a token. Bob has since sent some messages, and the owner recalls her last datagram.
@@ -15,10 +18,15 @@ func (b *bench) crashesAfter(claims access.Claims, messages []string, age time.D
 		for _, data := range messages {
 			next.hears(`feed{events{actor:1 message{data:%q}}}`, data)
 		}
-		next.hears(`recalled{sessions:1 transport{} fed_through:%d acknowledged_through:%d sent_through:%d sent_age_ms:%d %s}`,
-			next.position, b.lastData.AcknowledgedThrough, b.lastData.SentThrough, age.Milliseconds(),
+		next.hears(`recalled{sessions:1 transport{} fed_through:%d %s sent_age_ms:%d %s}`, next.position, b.progress(), age.Milliseconds(),
 			strings.Replace(benchRoster, "position:10", fmt.Sprint("position:", next.position), 1))
 	})
+}
+
+// progress returns what an owner recalls of her last datagram.
+func (b *bench) progress() string {
+	last := b.lastData
+	return prototext.Format(&signalpb.Recalled{AcknowledgedThrough: last.GetAcknowledgedThrough(), SentThrough: last.GetSentThrough(), ChannelState: last.GetChannelState()})
 }
 
 func (b *bench) getsFromBob(messages ...string) {

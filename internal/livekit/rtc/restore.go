@@ -23,6 +23,10 @@ func (c *connection) restore(state *livekitpb.PeerConnection, has *signalpb.Reca
 	}
 	c.fingerprint, c.keyed, c.channels = state.Fingerprint, true, datachannel.Restore(c.now, c.channelConfig(), state.Association)
 	c.channels.Withholds = !c.opensChannels
+	// A gateway that still has a session may acknowledge more.
+	if acknowledged := channelStateOf(has).Acknowledged; acknowledged != nil && has.GetSessions() == 1 {
+		c.channels.GoOnFrom(*acknowledged)
+	}
 	c.described = proto.CloneOf(has.GetTransport())
 	c.described.Fingerprint = state.ClientFingerprint
 	c.endpoint = c.present()
@@ -38,6 +42,15 @@ func (c *connection) restore(state *livekitpb.PeerConnection, has *signalpb.Reca
 		return cmp.Or(err, c.channels.Resume())
 	}
 	return err
+}
+
+// channelStateOf returns what the last datagram for the client has told the owner. It is empty if that knows of none.
+func channelStateOf(has *signalpb.Recalled) *livekitpb.ChannelState {
+	state := new(livekitpb.ChannelState)
+	if proto.Unmarshal(has.GetChannelState(), state) != nil {
+		state.Reset()
+	}
+	return state
 }
 
 // fence calls done once no request of an earlier gateway's can commit. It asks for the numbers that this one may not have logged.

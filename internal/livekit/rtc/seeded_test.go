@@ -28,6 +28,9 @@ type world struct {
 	open    []*signalpb.Request
 	decided uint64
 	outage  bool
+	// lastProgress is what the owner recalls of her last datagram. It keeps none if it is forgetful.
+	lastProgress string
+	forgetful    bool
 	// She has sent hers, and Bob his. held has the packets that her SDK will repeat at the next resume.
 	hers, his []string
 	held      []*livekitpb.DataPacket
@@ -83,6 +86,9 @@ func (w *world) run(length time.Duration) {
 
 func (w *world) gather() {
 	w.open, w.requests = append(w.open, w.requests...), nil
+	if w.lastData != nil && !w.forgetful {
+		w.lastProgress = w.progress()
+	}
 	if claims := w.lastToken(); claims.Call != nil {
 		w.token = claims
 	}
@@ -90,6 +96,7 @@ func (w *world) gather() {
 
 // move has another gateway take the call, from the last one if that is alive.
 func (w *world) move(alive bool) {
+	w.gather()
 	last := w.bench
 	w.bench = last.resumesElsewhere(w.token, func(next *bench) {
 		w.feed(next)
@@ -101,7 +108,7 @@ func (w *world) move(alive bool) {
 			next.asksOf(last)
 			return
 		}
-		next.hears(`recalled{sessions:1 counter:%d transport{} %s}`, w.decided, strings.Replace(benchRoster, "position:10", fmt.Sprint("position:", next.position), 1))
+		next.hears(`recalled{sessions:1 counter:%d transport{} %s %s}`, w.decided, w.lastProgress, strings.Replace(benchRoster, "position:10", fmt.Sprint("position:", next.position), 1))
 		for len(w.open) > 0 && w.random.IntN(2) == 0 { // Some of the dead one's requests commit while its successor waits.
 			w.decide()
 		}
@@ -111,11 +118,13 @@ func (w *world) move(alive bool) {
 	// What is left of them may come before the fence, and after it is too late.
 	w.gather()
 	w.keepTicking()
-	if got := w.client.got; got != nil {
+	if got := w.client.got; got != nil && !w.isGo() {
 		w.clientSays(fmt.Sprintf(`sync{received{sequence:%d}}`, got[len(got)-1].Sequence))
 	}
 	w.repeat()
 }
+
+func (w *world) isGo() bool { return w.hello.GetClient().GetSdk() == goSDK }
 
 func (w *world) repeat() {
 	for _, packet := range w.held {
@@ -138,6 +147,9 @@ func (w *world) act() {
 		w.append(&signalpb.Event{Actor: 1, Kind: &signalpb.Event_Message{Message: &signalpb.AppMessage{Data: []byte(w.his[len(w.his)-1])}}})
 	case choice < 14:
 		w.client.channels.Send(lossyLabel, session.Encode(&livekitpb.DataPacket{User: &livekitpb.UserPacket{Payload: []byte("cursor")}}))
+		if !w.forgetful {
+			w.roomSays(`lossy{from:1 data:"cursor"}`)
+		}
 	case choice == 14 && w.messages.outbox.decided > 0:
 		w.hers, w.client.sequence = append(w.hers, w.text(len(w.hers))), w.client.sequence+1
 		w.held = append(w.held, &livekitpb.DataPacket{Sequence: w.client.sequence, User: &livekitpb.UserPacket{Payload: []byte(w.hers[len(w.hers)-1])}})
@@ -152,12 +164,25 @@ func (w *world) act() {
 }
 
 func TestPacketsArriveOnceAndInOrderThroughSeededFaults(t *testing.T) {
+	playSeeds(t, func(w *world) { w.forgetful = true })
+}
+
+func TestPacketsArriveOnceAndInOrderAtUsrsctpThroughSeededFaults(t *testing.T) {
+	playSeeds(t, func(w *world) { w.client.releases = true })
+}
+
+func TestPacketsArriveOnceAndInOrderAtTheGoSDKThroughSeededFaults(t *testing.T) {
+	playSeeds(t, func(w *world) { w.client.releases, w.hello.Client = true, &livekitpb.Hello_Client{Sdk: goSDK} })
+}
+
+func playSeeds(t *testing.T, prepare func(*world)) {
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			b := newBench(t)
 			b.connect()
 			b.keepTicking()
 			w := &world{bench: b, random: rand.New(rand.NewPCG(seed, 0))}
+			prepare(w)
 			b.client.lose = func([]byte) bool { return w.random.Float64() < float64(seed%3)*0.04 }
 			w.run(time.Second)
 			for range 80 {
@@ -173,7 +198,9 @@ func TestPacketsArriveOnceAndInOrderThroughSeededFaults(t *testing.T) {
 					committed = append(committed, string(m.Data))
 				}
 			}
-			if got := w.client.newest(); !slices.Equal(committed, w.hers) || !slices.Equal(got, w.his) {
+			got := w.client.newest()
+			repeated := w.isGo() && len(w.client.got) > len(got) // That SDK drops no copy.
+			if !slices.Equal(committed, w.hers) || !slices.Equal(got, w.his) || repeated {
 				t.Errorf("of her %d packets the room has %.3q, and of his %d she has %.3q", len(w.hers), committed, len(w.his), got)
 			}
 		})

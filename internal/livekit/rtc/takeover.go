@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -171,19 +172,43 @@ func (t *takeover) build(now time.Time) error {
 
 // restoreDeliveries takes the position that the client's token has. The owner knows a later one, unless it has lost that, or either is of the last release.
 func (t *takeover) restoreDeliveries(from uint64) {
-	ds, main, has := t.call.deliveries, t.sessions[0].has, t.sessions[len(t.sessions)-1].has
-	ds.floor, ds.had = from, max(t.state.Delivered, has.GetAcknowledgedThrough())
+	ds := t.call.deliveries
+	ds.floor, ds.had = from, max(t.state.Delivered, t.receiver().GetAcknowledgedThrough())
+	if t.handover != nil {
+		ds.handed, ds.handedAcked = new(ds.to.channels.Receipt()), t.receiver().GetAcknowledgedThrough()
+	}
+}
+
+// receiver returns what the room has of the connection on which the client receives.
+func (t *takeover) receiver() *signalpb.Recalled { return t.sessions[len(t.sessions)-1].has }
+
+// resumeDeliveries follows the past events, whose packets are then held. It decides which of those the client may have had.
+func (t *takeover) resumeDeliveries(past []*signalpb.Event) {
+	ds, has := t.call.deliveries, t.receiver()
+	ds.inherit(channelStateOf(has).Flight, t.state.Flight)
 	switch {
 	case t.handover != nil:
-		ds.handed = new(ds.to.channels.Receipt())
 	case t.hello.GetClient().GetSdk() == goSDK: // It neither says what it has had, nor drops a copy. So it gets what has never been sent.
-		ds.had = max(ds.had, cmp.Or(has.GetSentThrough(), main.GetFedThrough(), main.GetRoster().GetPosition()))
+		ds.skipThrough(cmp.Or(has.GetSentThrough(), fedThrough(t.sessions[0].has, past)))
 	default:
 		ds.inheriting, ds.waits = true, ds.now.Add(syncWait)
 		if time.Duration(has.GetSentAgeMs())*time.Millisecond >= numberMemory {
 			ds.forgotten = has.GetSentThrough()
 		}
 	}
+}
+
+// fedThrough returns a position after which no earlier gateway has been sent an event.
+// An owner that has had no other session of hers has sent none since the room came to it.
+func fedThrough(has *signalpb.Recalled, past []*signalpb.Event) uint64 {
+	if has.GetFedThrough() == 0 && has.GetSessions() == 1 {
+		for _, event := range slices.Backward(past) {
+			if event.GetMoved() != nil {
+				return event.Position
+			}
+		}
+	}
+	return cmp.Or(has.GetFedThrough(), has.GetRoster().GetPosition())
 }
 
 // begin is the call's first input.
@@ -224,6 +249,7 @@ func (t *takeover) replay() {
 	}
 	// This comes before any datagram, which would otherwise say that the client lacks nothing.
 	c.recapSince(t.server.toldBy(t.hello), c.self.GetId(), past)
+	t.resumeDeliveries(past)
 	c.messages.ledger.carried = t.state.Carried
 	c.up.channels.Keep(c.now, t.state.Carried)
 	for _, event := range past {

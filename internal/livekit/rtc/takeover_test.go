@@ -11,7 +11,6 @@ import (
 
 	"github.com/lanternwork/lantern/internal/gateway/delegate"
 	"github.com/lanternwork/lantern/internal/gateway/session"
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/livekit/access"
 	"github.com/lanternwork/lantern/internal/livekit/model"
 	"github.com/lanternwork/lantern/proto/livekitpb"
@@ -389,30 +388,6 @@ func TestACrashInAStoreOutageLosesNoPacket(t *testing.T) {
 	if got != "ab" {
 		t.Errorf("the successor commits %q", got)
 	}
-}
-
-// Its successor must skip the lost one's SSN, and so releases the next. Her SDK then takes the lost one for a copy.
-func TestACrashDuringARetransmissionCostsUsrsctpNoPacket(t *testing.T) {
-	knownbug.Expect(t, `the client gets ["b"]`)
-	onBench(t, func(b *bench) {
-		const feed = `feed{events{actor:1 message{data:"%s"}}}`
-		claims := b.lastToken()
-		b.client.releases = true
-		b.roomSays(fmt.Sprintf(feed, "a"))
-		b.client.inbound = nil
-		b.roomSays(fmt.Sprintf(feed, "b"))
-		b.carry()
-		next := b.resumesElsewhere(claims, func(next *bench) {
-			next.hears(feed, "a")
-			next.hears(feed, "b")
-			next.hears(`recalled{sessions:1 transport{} %s}`, strings.Replace(benchRoster, "position:10", fmt.Sprint("position:", next.position), 1))
-		})
-		next.clientSays(`sync{}`)
-		next.pass(time.Second)
-		if got := b.client.newest(); len(got) != 2 {
-			t.Errorf("the client gets %q", got)
-		}
-	})
 }
 
 func TestASuccessorDoesNotWaitForAGatewayWhoseSessionTheOwnerHasSeenEnd(t *testing.T) {

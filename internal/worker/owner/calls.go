@@ -30,7 +30,6 @@ func (c *calls) hear(s *Session, m *clusterpb.ToWorker) bool {
 	case m.GetDtls().GetHandover() != nil:
 		c.relay(s, m.GetDtls().GetHandover())
 	case m.GetDtls().GetRecall():
-		s.person.progress.repeat(s.person.peer.SendDTLS)
 		c.recall(s)
 	// An earlier gateway would ask for her leave for ever, and its session would keep her in the room.
 	case request.GetChange().GetLeave() != nil && request.Counter>>32 < member.Counter>>32: //mutant:outranked-leave
@@ -70,6 +69,7 @@ func (c *calls) recall(s *Session) {
 		}
 		d := s.person.progress
 		recalled.AcknowledgedThrough, recalled.SentThrough, recalled.SentAgeMs = d.acknowledged, d.sent, uint32((c.clock() - d.sentAt).Milliseconds())
+		recalled.ChannelState = d.channelState
 		c.tell(s, &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Recalled{Recalled: recalled}})
 	})
 }
