@@ -28,7 +28,7 @@ A planned handover goes the same way, and only adds the chunks in hand, to spare
 
 **Two guesses are left.** A predecessor may have reported lossy chunks beyond a gap, and the client will neither repeat nor skip those. If only lossy ones follow, the successor gives the gap up after 128 reports and 5 s,
 and only if it lies before the first lossy chunk that came here. If the next SSN then shows a loss, or a gap holds reliable chunks up for two minutes, she must join again. Logging lossy chunks too would be exact, but would cost commits at every loss.
-The other is that a chunk which the client [keeps repeating](bugs/3140-a-large-lossy-packet-stalled-a-successor.md) is its oldest.
+The other is that a chunk which the client [keeps repeating](bugs/3140-a-large-lossy-packet-stalled-a-successor.md) is its oldest. That one is made only if the room's owner cannot say how far a predecessor had acknowledged.
 
 In a long outage a few chunks are kept in her token instead, and acknowledged, or [Firefox would end her call](bugs/2663-a-long-outage-ended-firefoxs-call.md).
 

@@ -35,8 +35,10 @@ With all 16 at once, 13 failed. Workers then stood still for 60 to 540 ms severa
 | Listeners played a frame of sound after a later one | A takeover from a starved owner, once in 40 runs. That is a bug of its own, number 1480 |
 
 **The Go SDK at a crash.** It now gets all that its gateway had [yet to send](4042-packets-came-twice-after-a-long-outage.md). What had been sent and lost is harder, since a successor does not know its TSNs.
-So the owner keeps her last 32 datagrams while some packet is unacknowledged, and sends them again when a successor asks it to recall. DTLS drops those that she has had.
-With 30% loss for 300 ms before each of 7 crashes, the Go SDK then missed 2 of 2,605 packets, where it had missed 25. That was one run of each. The cost is up to 38 KB in the owner for each client that has packets on their way.
+At first the owner kept her last 32 datagrams, and sent them again when a successor asked it to recall.
+With 30% loss for 300 ms before each of 7 crashes, the Go SDK then missed 2 of 2,605 packets, where it had missed 25. That was one run of each.
 
-The copy is sent only once, so the bug is rarer and not gone. To end it, a successor would decrypt those datagrams and see their chunks through before it skips ahead. That was not built.
-`TestOnlyTheLastDatagramsThatSheMayLackAreRepeated` covers what is kept, and the marked test is `TestTheGoSDKGetsAPacketThatTheNetworkLostBeforeACrash`.
+That copy could be lost too. A successor now [finishes sending those packets](2660-a-skip-releases-a-later-packet.md), and the owner keeps no datagrams. The test is `TestTheGoSDKGetsAPacketThatTheNetworkLostBeforeACrash`.
+
+If the worker crashed too, she also missed all that others sent between the room's takeover and her resume. An owner that has had no other session of hers cannot have fed those to a gateway, so she now gets them (`TestTheGoSDKGetsWhatANewOwnerHasLoggedBeforeHerResume`).
+What had committed before the takeover and had not reached her is still lost. The marked test is `TestTheGoSDKGetsAPacketThatTheNetworkLostBeforeAWholeMachineFailed`.

@@ -14,3 +14,18 @@
 We did not give the copy to the room's owner, which an outage may take with it. `TestALongOutageAcknowledgesOnlyWhatACrashCannotLose` and `TestALongOutageAcknowledgesNothingUnsafe` replace the test above, which asked for the very acknowledgement that lost packets.
 
 **Cost.** In such an outage her token grows by up to 6 KB, which holds three full chunks or about a hundred small ones. After that nothing is acknowledged, so Firefox 140 ends her call after 16 minutes at the soonest.
+
+## A gap that was given up
+
+**Showed as** packets that her SDK had held back during an attempt to resume, and that never arrived.
+
+**Cause.** `livekit-client` spends a number on a packet that it finds too large, so a gateway must give some gaps up. It did so after 10 s, or at any message on her socket.
+But a socket can have broken unnoticed, and a message can have been held up since before it broke. Her next resume was then told a number beyond the gap, and her SDK dropped what it had kept.
+
+**Fix.** Either now only sends a WebSocket ping. Her answer shows that she has not left that socket since she skipped the number, and gives up the gaps that were there at the ping.
+`TestAPacketThatItsSDKRepeatsLateIsNotLost` was marked. It had a working socket and no resume, which no SDK shows with a packet held back, and in which another test needs the gap given up. It now breaks her socket for 30 s, and fails without the fix.
+
+**Cost.** A number that is never sent holds her later packets up for one more round trip.
+
+**Left.** A gap is still given up once 1 MiB or 4,096 packets wait behind it. Her repeats come behind those in one stream, so to stop reading would block them too. It is also given up 10 s after a resume whose ICE restart has yet to end.
+`TestAPacketThatIsHeldBackAheadOfAFileIsNotLost` is expected to fail.

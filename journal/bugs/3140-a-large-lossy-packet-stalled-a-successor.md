@@ -31,3 +31,11 @@ Afterwards its seed passed 890 runs with the race detector, and 3,500 fresh seed
 **The test's seeds** did not fix what it drew. Since then the server's tag and first TSN come from the seed, each direction of the path has its own draws, no two packets arrive at one time, and the test waits for pion's goroutines after each write.
 pion's own tag and first TSN cannot be set, and matter only where a TSN wraps around. The test has no DTLS, and so no nonce.
 In six runs, 22 of the 24 seeds sent every packet at the same time. The other two had two variants each, which we did not trace.
+
+## Without the guess
+
+A wrong guess could lose her last reliable packet with no sign. Every SACK passes through the room's owner, so each datagram now tells that how far her chunks are acknowledged, and a successor recalls it.
+Such a successor gives no gap up for a repeated chunk. If one is repeated seven times all the same, she is told to join again. It also spares her the three timeouts: the message behind a large lossy one commits within 0.5 s.
+The guess remains for when the owner knows nothing, as after its own crash, or while the last gateway still has a session and may acknowledge more.
+
+The tests are `TestASuccessorThatIsToldItsPlaceAcknowledgesNoChunkUnseen`, `TestASuccessorThatIsToldItsPlaceNeedsNoTimeout` and `rtc.TestASuccessorRecallsHowFarHerChunksWereAcknowledged`. The cost is 5 bytes for each datagram between gateway and worker.

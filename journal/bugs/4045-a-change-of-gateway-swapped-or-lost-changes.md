@@ -14,4 +14,19 @@ A handover still repeats the updates in the field where the last release reads t
 
 **Tests.** `changes_test.go`.
 
-**Cost.** A second token for each update. A token holds 2 KiB of updates, since proxies limit a request's size, so a crash loses those that waited beyond that. The marked test is `TestACrashLosesNoUpdateThatIsTooLargeForAToken`.
+**Cost.** A second token for each update.
+
+## Beyond 2 KiB
+
+A token at first held only 2 KiB of updates, since proxies limit a request's size, and a crash lost the rest.
+
+Beyond 2 KiB the updates are now folded: each keeps only the values that no later one replaces. A room takes 4 KiB of attributes, so that is bounded however many wait. An update that would take the folded list past 16 KiB is refused at once.
+An event may then be that of an update which was folded away, so its values do not say which one it decides: a hand that goes up, down and up matches twice. A successor therefore counts her events, and asks for all last values again unless every update has committed.
+
+We also weighed keeping the updates in the room's owner. That needs a new message and its repeats, and loses them when a whole machine fails.
+
+In Chromium, three updates of 3.5 KB waited in a store outage while her gateway was killed. Before, the others saw none of them. Now they see the last. That was one run of each.
+
+**Tests.** `TestACrashLosesNoUpdateThatIsTooLargeForAToken` was marked. `TestAfterCrashesHerLastValuesHoldHoweverManyFoldedUpdatesHadCommitted` and `TestAnUpdateThatNoTokenCouldHoldIsRefusedAtOnce` have the rest.
+
+**Cost.** A token can grow by about 7 KB while such changes wait, and by 30 KB at the limit, within the 64 KiB that the manual asks of a balancer. After a crash, the values that were folded away never show, even if the room then refuses the later one.

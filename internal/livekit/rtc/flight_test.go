@@ -100,3 +100,15 @@ func TestTheGoSDKGetsWhatANewOwnerHasLoggedBeforeHerResume(t *testing.T) {
 		}
 	})
 }
+
+func TestASuccessorRecallsHowFarHerChunksWereAcknowledged(t *testing.T) {
+	onBench(t, func(b *bench) {
+		claims := b.lastToken()
+		b.client.channels.Send(lossyLabel, []byte("is acknowledged beyond the mark"))
+		b.pass(time.Second)
+		before, _ := b.up.channels.Acknowledged()
+		if after, known := b.crashesAfter(claims, nil, 0).up.channels.Acknowledged(); after != before || before == 0 || !known {
+			t.Errorf("her gateway had acknowledged %d, and its successor %d (known: %v)", before, after, known)
+		}
+	})
+}
