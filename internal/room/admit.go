@@ -83,6 +83,7 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 		Continues: joining.Continued(admission.Previous), ContinuesMeetingId: admission.Previous.GetLife(), DatesJoins: admission.TakesMissed,
 		Admitted: grants.GetHidden() && s.Admitted(identity), Agent: isAgent,
 		SignedKeys: e.signedKeys, EditableAttributes: admission.EditableAttributes, DelayUs: admission.DelayUs, TransferToken: e.transferToken,
+		Replaced: s.replacedBy(identity),
 	}
 	who.Id, who.Grants = s.lastID+1, cmp.Or(grants, &signalpb.Grants{})
 	who.Attributes, refusal = e.checkedAttributes(credentials, admission.TransferToken)

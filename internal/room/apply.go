@@ -162,7 +162,7 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 		s.applyJoin(kind.Joined, entry, inherit)
 		s.agents.ApplyJoin(entry.GetCredentials().GetTransport())
 	case *signalpb.Event_Left:
-		s.applyLeave(kind.Left, entry.TimeUs)
+		s.applyLeave(kind.Left, entry.Withdrawn, entry.TimeUs)
 	case *signalpb.Event_Granted:
 		s.applyGrants(kind.Granted, entry)
 	case *signalpb.Event_Policy:
@@ -258,7 +258,7 @@ func setAttributes(m *logpb.Member, changes map[string]string, byAdmin bool) {
 	m.AdminKeys = adminKeys(m, changes, byAdmin)
 }
 
-func (s *State) applyLeave(left *signalpb.Leave, nowUs int64) {
+func (s *State) applyLeave(left *signalpb.Leave, withdrawn bool, nowUs int64) {
 	m := s.members[left.Participant]
 	if m == nil {
 		return
@@ -266,6 +266,8 @@ func (s *State) applyLeave(left *signalpb.Leave, nowUs int64) {
 	session, secretHash := s.Departure(m), m.Credentials.GetSecretHash()
 	switch {
 	case left.Reason == signalpb.Leave_REASON_REMOVED:
+	case withdrawn:
+		reinstate(session, m.Credentials.GetReplaced())
 	case left.Reason == signalpb.Leave_REASON_TIMED_OUT:
 		session.TimedOut, session.Silenced = joining.HashStart(secretHash), silencedSources(m)
 	case m.FeedLost || HasGatewayDTLS(m): // A standard client publishes its tracks afresh at each join.

@@ -124,8 +124,58 @@ func TestAnUnverifiedRepeatsRefusalOutlastsItsOwner(t *testing.T) {
 	})
 }
 
-// An entry that is on its way to the store cannot be taken back.
-func TestAJoinThatIsGivenUpOnceItIsLoggedReplacesNobody(t *testing.T) {
+// An entry that is on its way to the store cannot be taken back, so her laptop goes on in a new session.
+func TestAJoinThatIsGivenUpOnceItIsLoggedEndsNoCall(t *testing.T) {
+	for seed := range uint64(40) {
+		for _, givesUp := range []bool{false, true} {
+			w := New(seed)
+			v := w.addVenue("venue")
+			w.Run(time.Second)
+			laptop := v.call("ada", false, 0)
+			w.Run(time.Second)
+			phone := v.call("ada", false, 0)
+			if laptop.released || phone.released { // These can neither withdraw nor join again.
+				continue
+			}
+			running := w.workerOf(v.claim().Owner).Owner(v.name, v.claim().Epoch)
+			w.Until(func() bool { return running.State().Holder(phone.secret) != 0 })
+			w.Store.Depose(20 * time.Second)
+			w.Run(15 * time.Second)
+			if givesUp {
+				phone.withdraw()
+			}
+			w.Run(10 * time.Second)
+			w.Verdict(t)
+			inCall := func(c *caller) bool { return !c.over && c.participation != nil && c.participation.until == 0 }
+			if inCall(laptop) != givesUp || inCall(phone) == givesUp {
+				t.Fatalf("seed %d: the laptop is in the call: %v, and the phone: %v\n%s", seed, inCall(laptop), inCall(phone), w.Transcript())
+			}
+		}
+	}
+}
+
+func TestASessionWhoseReplacementWasGivenUpKeepsWhatWasDecidedAboutIt(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.arrive(d.asking("host"))
+		laptop := d.arrive(d.asking("ada"))
+		laptop.ask(publishMicrophone)
+		laptop.hangUp()
+		d.admin(`mute {track: 3 muted: true}`)
+		join := d.asking("ada")
+		d.arrive(join)
+		d.move((*Worker).Kill)
+		withdrawal := &clusterpb.Attach{Room: d.room, Epoch: d.claim().Epoch, Secret: join.Secret, Expired: join.Admission, Withdrawn: true}
+		d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: withdrawal}})
+		d.w.Run(300 * ms)
+		expect(t, "she may join again", d.state().TimedOut(laptop.secret), true)
+		expect(t, "the sources that she must not open", len(d.state().Departed("ada").Silenced), 1)
+		d.about("ada", `leave {}`)
+		expect(t, "she gets in after her removal", d.arrive(laptop.again("ada")).attached != nil, false)
+	})
+}
+
+// Nothing tells the owner that this join was given up.
+func TestAJoinWhoseClientVanishesOnceItIsLoggedReplacesNobody(t *testing.T) {
 	knownbug.Expect(t, "her call on the laptop has ended: got true")
 	atDesk(t, func(d *desk) {
 		laptop, join := d.arrive(d.asking("ada")), d.asking("ada")

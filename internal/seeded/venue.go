@@ -111,6 +111,8 @@ type participation struct {
 	entered time.Duration
 	// lastRemoval is its identity's last before it. Times cannot order the two, since one commit may hold both.
 	lastRemoval removal
+	// replaced is the session that it put out, or nil.
+	replaced *participation
 	// ghost says that its client had gone on to another join, or was in by an earlier copy.
 	ghost bool
 	// outsider says that it is hidden, and that its identity had not passed the door.
@@ -277,6 +279,9 @@ func (v *venue) apply(m *venueMeeting, e *signalpb.Event, entry *logpb.Entry) {
 		if s.left == signalpb.Leave_REASON_REMOVED {
 			v.noteRemoval(s.identity, decided)
 		}
+		if entry.Withdrawn {
+			v.reinstate(s)
+		}
 	case *signalpb.Event_Barred:
 		v.noteAbsentRemoval(m, kind.Barred.Identity, decided)
 	case *signalpb.Event_Granted:
@@ -316,6 +321,18 @@ func (v *venue) apply(m *venueMeeting, e *signalpb.Event, entry *logpb.Entry) {
 				s.until = e.Position
 			}
 		}
+	}
+}
+
+// reinstate takes the end of a session whose join was given up. It is the one join elsewhere after which a session may go on.
+func (v *venue) reinstate(withdrawn *participation) {
+	c, earlier := withdrawn.caller, withdrawn.replaced
+	givenUp := c.withdrawn && c.join == withdrawn.askedJoin && c.participation == nil
+	v.w.Require(givenUp && earlier != nil, "P1", "the join of %s is taken for one that replaced another and was given up", c.name)
+	if earlier != nil {
+		v.w.Seen["sessions that were reinstated"]++
+		earlier.left, earlier.outsider = signalpb.Leave_REASON_TIMED_OUT, earlier.outsider && withdrawn.outsider
+		v.latest[earlier.identity] = earlier
 	}
 }
 
@@ -373,6 +390,7 @@ func (v *venue) enter(m *venueMeeting, e *signalpb.Event, credentials *logpb.Cre
 	}
 	if last.replacedAt(m, e.Position) {
 		w.Require(last.at < join.at+lateness || v.undated, "P1", "an earlier join of %s replaces a later one", s.identity)
+		s.replaced = last
 	}
 	w.Require(!join.guest || m.admitted[s.identity] || last != nil && !last.outsider, "P1", "%s enters, and was never admitted", s.identity)
 	v.checkToken(join)

@@ -76,4 +76,6 @@ const (
 	Avatars = 7
 	// IDFloors lifts the webhook ids of a room that keeps its epoch into a new generation.
 	IDFloors = 7
+	// Withdrawals lets a session go on when the join that replaced it is given up.
+	Withdrawals = 7
 )

@@ -15,14 +15,26 @@ Somebody who left or closed her page during such a join was listed for 30 s afte
 
 **Options that we dropped.** Keeping the join going until it is decided, and then leaving, would itself put the laptop out. A flag in `Join` would be ignored by a gateway of the last release, which would then let the join in; an unknown kind of message is only refused.
 
-**What is left.** If the store fails between the barrier and the join, a few milliseconds apart, the laptop is still replaced. Some entry must put it out, the store can fail just after that was sent, and an entry that was sent cannot be taken back. `TestAJoinThatIsGivenUpOnceItIsLoggedReplacesNobody` is marked as expected to fail.
-To end the old session only once the new device has connected would close the window. But the identity would then have two sessions, which rosters, LiveKit's clients and every rule about an identity rule out.
-
-**An attempt that was undone.** If no client waited for the join when it committed, the owner ended that session and told the laptop to join again. That kept her call, but the random schedules found it breaking P1, by which nobody joins again by herself after a join elsewhere.
-The owner cannot tell a join that was given up from one that is changing gateways, and the log kept no mark of either. Another attempt should act only on a withdrawal, log that, and give P1 just that exception.
-
 A second model's review added that a guest who is admitted just as she withdraws joins for a moment, and then leaves. That became [1278](1278-a-withdrawal-let-a-guest-in.md).
 
 **Cost.** A join that replaces somebody, as after a crash of her browser, takes one more commit and one more small entry.
 
 **Tests.** `TestAJoinThatIsGivenUpInAnOutageReplacesNobody` in `seeded`, `TestAJoinThatIsGivenUpIsWithdrawnAndItsSessionIsEnded` and `TestAWithdrawalLetsNobodyInAndMakesNoRoom` in `gateway`, `client/goodbye_test.go`, and "a join that may yet commit is withdrawn" in the SDK.
+
+## If the store fails after the barrier
+
+The barrier and the join are a few milliseconds apart. Some entry must put the laptop out, the store can fail just after that was sent, and an entry that was sent cannot be taken back.
+To end the old session only once the new device has connected would close the window. But the identity would then have two sessions, which rosters, LiveKit's clients and every rule about an identity rule out.
+
+**An attempt that was undone.** If no client waited for the join when it committed, the owner ended that session and told the laptop to join again. The random schedules found that breaking P1, by which nobody joins again by herself after a join elsewhere.
+The owner cannot tell a join that was given up from one that is changing gateways, and the log kept no mark of either.
+
+**Fix.** Only a withdrawal counts, and the log says so. A join's credentials name the session that it put out. When the join is withdrawn unanswered, the identity's record becomes that session's again, as if it had timed out.
+So no new rule was needed for a crash, a removal or a mute in between. If the laptop has yet to hear of its end, it is told to join again instead. P1's checker has just that exception, and demands that the caller did withdraw. 600 seeds of `TestRandomSchedulesOfOnlookers` reinstated 17 sessions.
+
+**Tests.** `TestAJoinThatIsGivenUpOnceItIsLoggedEndsNoCall` plays the gateway's sessions, and `TestASessionWhoseReplacementWasGivenUpKeepsWhatWasDecidedAboutIt` a mute, a crash and a removal.
+
+**Cost.** The laptop makes a new session, so the others see her leave and join twice. A join that replaces somebody takes about 15 bytes more. It needs version 7.
+
+**What is left.** A phone that only vanishes withdraws nothing, and one that is cut off does so after the laptop has been told. No rule can tell those from a phone that is changing gateways, which is the attempt above.
+To hold the laptop's answer until the phone's session timed out would leave it dark for 30 s in any case. `TestAJoinWhoseClientVanishesOnceItIsLoggedReplacesNobody` is marked.

@@ -160,7 +160,9 @@ type Entry struct {
 	// Set only by a worker whose webhooks have another product's format. No decision depends on it.
 	Scene *Scene `protobuf:"bytes,161,opt,name=scene,proto3" json:"scene,omitempty"`
 	// Replaces the number of people who are announced for the meeting. From version 5.
-	ExpectedSize  *uint32 `protobuf:"varint,520,opt,name=expected_size,json=expectedSize,proto3,oneof" json:"expected_size,omitempty"`
+	ExpectedSize *uint32 `protobuf:"varint,520,opt,name=expected_size,json=expectedSize,proto3,oneof" json:"expected_size,omitempty"`
+	// With a left event: the participant's client gave its join up, so the session that it replaced may go on. From version 7.
+	Withdrawn     bool `protobuf:"varint,951,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -610,6 +612,13 @@ func (x *Entry) GetExpectedSize() uint32 {
 		return *x.ExpectedSize
 	}
 	return 0
+}
+
+func (x *Entry) GetWithdrawn() bool {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return false
 }
 
 type isEntry_Detail interface {
@@ -2648,7 +2657,9 @@ type Credentials struct {
 	// The id of the transfer token that began this session, or the first of the sessions that it continues, or 0.
 	TransferToken uint64 `protobuf:"fixed64,700,opt,name=transfer_token,json=pass,proto3" json:"transfer_token,omitempty"`
 	// As in the transport that it joined with. From version 7.
-	Agent         bool `protobuf:"varint,860,opt,name=agent,proto3" json:"agent,omitempty"`
+	Agent bool `protobuf:"varint,860,opt,name=agent,proto3" json:"agent,omitempty"`
+	// The session that the join put out, as if that had timed out. Only its id, secret and silenced sources are set. From version 7.
+	Replaced      *DepartedParticipant `protobuf:"bytes,950,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2800,6 +2811,13 @@ func (x *Credentials) GetAgent() bool {
 		return x.Agent
 	}
 	return false
+}
+
+func (x *Credentials) GetReplaced() *DepartedParticipant {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
 }
 
 // Override is how a participant's grants have come to differ from those of its token.
@@ -5442,7 +5460,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13adminpb/agent.proto\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xb9\x11\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13adminpb/agent.proto\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xd8\x11\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -5498,7 +5516,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x0fbackup_taken_us\x18\xb4\x06 \x01(\x03R\rbackupTakenUs\x12&\n" +
 	"\x0econfirms_saved\x18\xb5\x06 \x01(\bR\rconfirmsSaved\x12)\n" +
 	"\x05scene\x18\xa1\x01 \x01(\v2\x12.lantern.log.SceneR\x05scene\x12)\n" +
-	"\rexpected_size\x18\x88\x04 \x01(\rH\x01R\fexpectedSize\x88\x01\x01B\b\n" +
+	"\rexpected_size\x18\x88\x04 \x01(\rH\x01R\fexpectedSize\x88\x01\x01\x12\x1d\n" +
+	"\twithdrawn\x18\xb7\a \x01(\bR\twithdrawnB\b\n" +
 	"\x06detailB\x10\n" +
 	"\x0e_expected_sizeJ\x06\b\xe9\x01\x10\xea\x01J\x06\b\xeb\x01\x10\xec\x01J\x04\bT\x10UJ\x04\bW\x10X\"o\n" +
 	"\x06Moving\x12\x0e\n" +
@@ -5678,7 +5697,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"rtcp_block\x18\x05 \x01(\rR\trtcpBlock\x12\x14\n" +
 	"\x05guard\x18\x06 \x01(\rR\x05guard\x12\x1f\n" +
 	"\vfirst_index\x18\a \x01(\rR\n" +
-	"firstIndex\"\xec\x04\n" +
+	"firstIndex\"\xab\x05\n" +
 	"\vCredentials\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12.\n" +
@@ -5700,7 +5719,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\badmitted\x18\xe6\x01 \x01(\bR\badmitted\x12\x1c\n" +
 	"\twanted_us\x18\xec\x01 \x01(\x03R\bwantedUs\x12\x1d\n" +
 	"\x0etransfer_token\x18\xbc\x05 \x01(\x06R\x04pass\x12\x15\n" +
-	"\x05agent\x18\xdc\x06 \x01(\bR\x05agent\"\xaa\x03\n" +
+	"\x05agent\x18\xdc\x06 \x01(\bR\x05agent\x12=\n" +
+	"\breplaced\x18\xb6\a \x01(\v2 .lantern.log.DepartedParticipantR\breplaced\"\xaa\x03\n" +
 	"\bOverride\x12.\n" +
 	"\x06signed\x18\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06signed\x124\n" +
 	"\x06change\x18\x02 \x01(\v2\x1c.lantern.signal.GrantsChangeR\x06change\x12\x17\n" +
@@ -6136,79 +6156,80 @@ var file_logpb_entry_proto_depIdxs = []int32{
 	55,  // 48: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
 	52,  // 49: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
 	24,  // 50: lantern.log.Credentials.override:type_name -> lantern.log.Override
-	55,  // 51: lantern.log.Override.signed:type_name -> lantern.signal.Grants
-	62,  // 52: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
-	55,  // 53: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
-	25,  // 54: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
-	46,  // 55: lantern.log.Override.set_us:type_name -> lantern.log.Override.SetUsEntry
-	62,  // 56: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
-	55,  // 57: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
-	47,  // 58: lantern.log.Superseded.given_us:type_name -> lantern.log.Superseded.GivenUsEntry
-	63,  // 59: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
-	55,  // 60: lantern.log.Guest.grants:type_name -> lantern.signal.Grants
-	31,  // 61: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
-	32,  // 62: lantern.log.Progress.slots:type_name -> lantern.log.Slot
-	35,  // 63: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
-	34,  // 64: lantern.log.Slot.media:type_name -> lantern.log.Block
-	34,  // 65: lantern.log.Slot.rtx:type_name -> lantern.log.Block
-	34,  // 66: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
-	33,  // 67: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
-	5,   // 68: lantern.log.State.invitations:type_name -> lantern.log.Invitation
-	22,  // 69: lantern.log.State.settings:type_name -> lantern.log.Settings
-	45,  // 70: lantern.log.State.members:type_name -> lantern.log.Member
-	64,  // 71: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	44,  // 72: lantern.log.State.commands:type_name -> lantern.log.Command
-	65,  // 73: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
-	42,  // 74: lantern.log.State.removals:type_name -> lantern.log.Removal
-	42,  // 75: lantern.log.State.readmissions:type_name -> lantern.log.Removal
-	41,  // 76: lantern.log.State.recently_departed:type_name -> lantern.log.DepartedParticipant
-	61,  // 77: lantern.log.State.policy:type_name -> lantern.signal.Policy
-	27,  // 78: lantern.log.State.guests:type_name -> lantern.log.Guest
-	19,  // 79: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
-	40,  // 80: lantern.log.State.breaks:type_name -> lantern.log.Break
-	39,  // 81: lantern.log.State.id_floors:type_name -> lantern.log.IdFloor
-	41,  // 82: lantern.log.State.decided:type_name -> lantern.log.DepartedParticipant
-	63,  // 83: lantern.log.State.returning:type_name -> lantern.signal.Guest
-	38,  // 84: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
-	41,  // 85: lantern.log.State.earlier_departed:type_name -> lantern.log.DepartedParticipant
-	37,  // 86: lantern.log.State.tenures:type_name -> lantern.log.Tenure
-	41,  // 87: lantern.log.State.continued:type_name -> lantern.log.DepartedParticipant
-	14,  // 88: lantern.log.State.saved:type_name -> lantern.log.Saved
-	11,  // 89: lantern.log.State.recordings:type_name -> lantern.log.Recording
-	12,  // 90: lantern.log.State.agents:type_name -> lantern.log.Agents
-	4,   // 91: lantern.log.State.transfer_tokens:type_name -> lantern.log.KeptTransferToken
-	28,  // 92: lantern.log.State.session_exits:type_name -> lantern.log.Exit
-	28,  // 93: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
-	15,  // 94: lantern.log.State.timeline:type_name -> lantern.log.Timeline
-	53,  // 95: lantern.log.State.last_summaries:type_name -> lantern.signal.Summary
-	66,  // 96: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
-	48,  // 97: lantern.log.DepartedParticipant.admin_attributes:type_name -> lantern.log.DepartedParticipant.AdminAttributesEntry
-	24,  // 98: lantern.log.DepartedParticipant.override:type_name -> lantern.log.Override
-	67,  // 99: lantern.log.DepartedParticipant.silenced:type_name -> lantern.signal.Source
-	55,  // 100: lantern.log.DepartedParticipant.grants:type_name -> lantern.signal.Grants
-	54,  // 101: lantern.log.DepartedParticipant.rejoined_as:type_name -> lantern.signal.Participant
-	49,  // 102: lantern.log.DepartedParticipant.attribute_overrides:type_name -> lantern.log.DepartedParticipant.AttributeOverridesEntry
-	42,  // 103: lantern.log.Removals.removals:type_name -> lantern.log.Removal
-	51,  // 104: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	54,  // 105: lantern.log.Member.rejoined_as:type_name -> lantern.signal.Participant
-	54,  // 106: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	23,  // 107: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	68,  // 108: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	31,  // 109: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	24,  // 110: lantern.log.Member.override:type_name -> lantern.log.Override
-	67,  // 111: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	67,  // 112: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	31,  // 113: lantern.log.Member.outlasting:type_name -> lantern.log.Progress
-	69,  // 114: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
-	8,   // 115: lantern.log.Member.tally:type_name -> lantern.log.Tally
-	50,  // 116: lantern.log.Member.attribute_overrides:type_name -> lantern.log.Member.AttributeOverridesEntry
-	26,  // 117: lantern.log.DepartedParticipant.AttributeOverridesEntry.value:type_name -> lantern.log.AttributeOverride
-	26,  // 118: lantern.log.Member.AttributeOverridesEntry.value:type_name -> lantern.log.AttributeOverride
-	119, // [119:119] is the sub-list for method output_type
-	119, // [119:119] is the sub-list for method input_type
-	119, // [119:119] is the sub-list for extension type_name
-	119, // [119:119] is the sub-list for extension extendee
-	0,   // [0:119] is the sub-list for field type_name
+	41,  // 51: lantern.log.Credentials.replaced:type_name -> lantern.log.DepartedParticipant
+	55,  // 52: lantern.log.Override.signed:type_name -> lantern.signal.Grants
+	62,  // 53: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
+	55,  // 54: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
+	25,  // 55: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
+	46,  // 56: lantern.log.Override.set_us:type_name -> lantern.log.Override.SetUsEntry
+	62,  // 57: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
+	55,  // 58: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
+	47,  // 59: lantern.log.Superseded.given_us:type_name -> lantern.log.Superseded.GivenUsEntry
+	63,  // 60: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
+	55,  // 61: lantern.log.Guest.grants:type_name -> lantern.signal.Grants
+	31,  // 62: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
+	32,  // 63: lantern.log.Progress.slots:type_name -> lantern.log.Slot
+	35,  // 64: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
+	34,  // 65: lantern.log.Slot.media:type_name -> lantern.log.Block
+	34,  // 66: lantern.log.Slot.rtx:type_name -> lantern.log.Block
+	34,  // 67: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
+	33,  // 68: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
+	5,   // 69: lantern.log.State.invitations:type_name -> lantern.log.Invitation
+	22,  // 70: lantern.log.State.settings:type_name -> lantern.log.Settings
+	45,  // 71: lantern.log.State.members:type_name -> lantern.log.Member
+	64,  // 72: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	44,  // 73: lantern.log.State.commands:type_name -> lantern.log.Command
+	65,  // 74: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	42,  // 75: lantern.log.State.removals:type_name -> lantern.log.Removal
+	42,  // 76: lantern.log.State.readmissions:type_name -> lantern.log.Removal
+	41,  // 77: lantern.log.State.recently_departed:type_name -> lantern.log.DepartedParticipant
+	61,  // 78: lantern.log.State.policy:type_name -> lantern.signal.Policy
+	27,  // 79: lantern.log.State.guests:type_name -> lantern.log.Guest
+	19,  // 80: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
+	40,  // 81: lantern.log.State.breaks:type_name -> lantern.log.Break
+	39,  // 82: lantern.log.State.id_floors:type_name -> lantern.log.IdFloor
+	41,  // 83: lantern.log.State.decided:type_name -> lantern.log.DepartedParticipant
+	63,  // 84: lantern.log.State.returning:type_name -> lantern.signal.Guest
+	38,  // 85: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
+	41,  // 86: lantern.log.State.earlier_departed:type_name -> lantern.log.DepartedParticipant
+	37,  // 87: lantern.log.State.tenures:type_name -> lantern.log.Tenure
+	41,  // 88: lantern.log.State.continued:type_name -> lantern.log.DepartedParticipant
+	14,  // 89: lantern.log.State.saved:type_name -> lantern.log.Saved
+	11,  // 90: lantern.log.State.recordings:type_name -> lantern.log.Recording
+	12,  // 91: lantern.log.State.agents:type_name -> lantern.log.Agents
+	4,   // 92: lantern.log.State.transfer_tokens:type_name -> lantern.log.KeptTransferToken
+	28,  // 93: lantern.log.State.session_exits:type_name -> lantern.log.Exit
+	28,  // 94: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
+	15,  // 95: lantern.log.State.timeline:type_name -> lantern.log.Timeline
+	53,  // 96: lantern.log.State.last_summaries:type_name -> lantern.signal.Summary
+	66,  // 97: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
+	48,  // 98: lantern.log.DepartedParticipant.admin_attributes:type_name -> lantern.log.DepartedParticipant.AdminAttributesEntry
+	24,  // 99: lantern.log.DepartedParticipant.override:type_name -> lantern.log.Override
+	67,  // 100: lantern.log.DepartedParticipant.silenced:type_name -> lantern.signal.Source
+	55,  // 101: lantern.log.DepartedParticipant.grants:type_name -> lantern.signal.Grants
+	54,  // 102: lantern.log.DepartedParticipant.rejoined_as:type_name -> lantern.signal.Participant
+	49,  // 103: lantern.log.DepartedParticipant.attribute_overrides:type_name -> lantern.log.DepartedParticipant.AttributeOverridesEntry
+	42,  // 104: lantern.log.Removals.removals:type_name -> lantern.log.Removal
+	51,  // 105: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	54,  // 106: lantern.log.Member.rejoined_as:type_name -> lantern.signal.Participant
+	54,  // 107: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	23,  // 108: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	68,  // 109: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	31,  // 110: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	24,  // 111: lantern.log.Member.override:type_name -> lantern.log.Override
+	67,  // 112: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	67,  // 113: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	31,  // 114: lantern.log.Member.outlasting:type_name -> lantern.log.Progress
+	69,  // 115: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
+	8,   // 116: lantern.log.Member.tally:type_name -> lantern.log.Tally
+	50,  // 117: lantern.log.Member.attribute_overrides:type_name -> lantern.log.Member.AttributeOverridesEntry
+	26,  // 118: lantern.log.DepartedParticipant.AttributeOverridesEntry.value:type_name -> lantern.log.AttributeOverride
+	26,  // 119: lantern.log.Member.AttributeOverridesEntry.value:type_name -> lantern.log.AttributeOverride
+	120, // [120:120] is the sub-list for method output_type
+	120, // [120:120] is the sub-list for method input_type
+	120, // [120:120] is the sub-list for extension type_name
+	120, // [120:120] is the sub-list for extension extendee
+	0,   // [0:120] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }

@@ -175,6 +175,7 @@ func (o *Owner) committed(through uint64) { //mutant:apply-committed
 		began := o.clock()
 		// A publisher begins to send once her track is acknowledged, and must know its codec by then.
 		o.playable.add(p.Event.GetPublished())
+		o.reception.spareReinstated(p.Event)
 		o.audience.deliver(p.Position)
 		o.webhooks.add(p.Entry)
 		logEvent(o.log, o.people, p.Event)

@@ -155,6 +155,11 @@ func (r *reception) join(s *Session) {
 	if r.state.TransferTokenLapsed(s.join.Admission, r.clock()) { //mutant:pass-lapses
 		s.join.Expired = s.join.Admission
 	}
+	if s.join.Withdrawn {
+		if entry := r.state.Withdraw(s.join.Secret); entry != nil {
+			r.journal.propose(entry)
+		}
+	}
 	isNew := r.state.Holder(s.join.Secret) == 0
 	if isNew && r.turnAwayUnwanted(s) {
 		return
@@ -226,6 +231,19 @@ func (r *reception) join(s *Session) {
 		s.send(m)
 		r.greet([]*Session{s}, r.talkers.anybody())
 	})
+}
+
+// spareReinstated takes each event before it goes out in the feeds. Somebody whose replacement has been
+// withdrawn must not hear of her departure, which would end her client. She resumes, and is told to join again.
+func (r *reception) spareReinstated(event *signalpb.Event) {
+	if event.GetLeft().GetReason() != signalpb.Leave_REASON_REPLACED {
+		return
+	}
+	if p := r.people[event.GetLeft().Participant]; r.state.Suspended(p.secretHash) != nil {
+		for _, s := range slices.Clone(p.sessions) {
+			r.detach(s)
+		}
+	}
 }
 
 // turnAwayUnwanted ends a join that has no session, and whose client has given it up or been told to. It reports whether this is one.

@@ -1,0 +1,38 @@
+package room
+
+import (
+	"github.com/lanternwork/lantern/internal/room/joining"
+	"github.com/lanternwork/lantern/internal/version"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// A join puts out its identity's other connection, and cannot be taken back once it is on its way to the store.
+// If its client then withdraws it, the other session counts as timed out instead. That one's client so joins
+// again by itself, unless it has heard of its end already.
+
+// replacedBy returns what a join's credentials keep of the member whom it puts out, or nil.
+func (s *State) replacedBy(identity string) *logpb.DepartedParticipant {
+	m := s.Identified(identity)
+	if m == nil || s.Version() < version.Withdrawals {
+		return nil
+	}
+	return &logpb.DepartedParticipant{Participant: m.Participant.Id, TimedOut: joining.HashStart(m.Credentials.GetSecretHash()), Silenced: silencedSources(m)}
+}
+
+// Withdraw returns the entry that ends the session of a join which has been given up, if that has put another out. Otherwise it returns nil.
+func (s *State) Withdraw(secret []byte) *logpb.Entry {
+	m := s.members[s.Holder(secret)]
+	if m.GetCredentials().GetReplaced() == nil || !s.Departure(m).Unanswered {
+		return nil
+	}
+	entry := s.Dismiss(m.Participant.Id, signalpb.Leave_REASON_LEFT)
+	entry.Withdrawn = true
+	return entry
+}
+
+// reinstate makes the record of a withdrawn session that of the one which it had replaced. What the app has decided about the identity stays.
+func reinstate(record, replaced *logpb.DepartedParticipant) {
+	record.Participant, record.TimedOut, record.Silenced = replaced.GetParticipant(), replaced.GetTimedOut(), replaced.GetSilenced()
+	record.Continues, record.ContinuesMeetingId, record.MayContinue, record.Unanswered = 0, 0, false, false
+}
