@@ -29,27 +29,46 @@ func countReceived(bytes *atomic.Int64) func(*client.Config, *token.Claims) {
 	}
 }
 
-func TestASummaryHasTheBytesThatAViewerGotThroughADrainAndACrash(t *testing.T) {
-	c := startCall(t, 3)
+// expectBill plays a call in which something happens to a viewer's room, and compares his summary with what he got.
+func expectBill(c *call, percent int64, faults func(bob *person, camera *source)) {
 	var received atomic.Int64
 	ada, bob := c.join("ada"), c.join("bob", countReceived(&received))
 	camera := ada.camera()
 	bob.watch(0, camera, 0)
-	for _, fault := range []func(*cluster.Process) error{(*cluster.Process).Drain, (*cluster.Process).Kill} {
-		bob.plays(camera, 0)
-		time.Sleep(4 * time.Second)
-		bob.handOff(fault)
-	}
+	faults(bob, camera)
 	bob.plays(camera, 0)
 	time.Sleep(4 * time.Second)
 	ada.must(camera.SetMuted(true))
 	time.Sleep(time.Second)
 	s, err := bob.Summary(c.context())
-	if err != nil {
-		t.Fatal(err)
+	c.check(err)
+	c.t.Logf("he got %d bytes, and is billed %d", received.Load(), s.GetUsage().GetDownlinkBytes())
+	if miss := int64(s.GetUsage().GetDownlinkBytes()) - received.Load(); max(miss, -miss) > received.Load()*percent/100 || s.GetUsage().GetUplinkBytes() == 0 {
+		c.t.Errorf("he got %d bytes, and his summary has {%v}", received.Load(), s.Usage)
 	}
-	t.Logf("he got %d bytes, and is billed %d", received.Load(), s.GetUsage().GetDownlinkBytes())
-	if miss := int64(s.GetUsage().GetDownlinkBytes()) - received.Load(); max(miss, -miss) > received.Load()/100 || s.GetUsage().GetUplinkBytes() == 0 {
-		t.Errorf("he got %d bytes, and his summary has {%v}", received.Load(), s.Usage)
-	}
+}
+
+func TestASummaryHasTheBytesThatAViewerGotThroughADrainAndACrash(t *testing.T) {
+	expectBill(startCall(t, 3), 1, func(bob *person, camera *source) {
+		for _, fault := range []func(*cluster.Process) error{(*cluster.Process).Drain, (*cluster.Process).Kill} {
+			bob.plays(camera, 0)
+			time.Sleep(4 * time.Second)
+			bob.handOff(fault)
+		}
+	})
+}
+
+// His client stops the old owner with a proof, before the successor's notice comes.
+func TestASummaryHasTheBytesOfAWorkerThatHadNoStoreAndNoStandby(t *testing.T) {
+	c := startCallIn(t, cluster.Config{Gateways: 1, Workers: 2, Isolate: []cluster.Role{cluster.Worker}})
+	spare := c.Process("w2")
+	c.check(spare.Kill())
+	<-spare.Exited()
+	expectBill(c, 5, func(bob *person, camera *source) {
+		bob.plays(camera, 0)
+		c.check(c.TraceLinks())
+		c.check(bob.owner().Isolate(cluster.FromStore))
+		time.Sleep(10 * time.Second)
+		bob.handOff(func(*cluster.Process) error { return spare.Restart(c.context()) })
+	})
 }

@@ -97,6 +97,8 @@ type Header struct {
 	KeptGeneration uint32
 	// Reserve is empty before version.Reserve.
 	Reserve Reserve
+	// Silent has the owners that were not known to run at Time. It is stored from version.RunningTotals on.
+	Silent []LastRan
 }
 
 // Drain is an operator's drain of a worker.
@@ -164,7 +166,11 @@ func (h *Header) appendTo(b []byte, format uint64) []byte {
 	for _, drain := range h.Draining {
 		b = appendNumbers(b, drain.ID, drain.Name)
 	}
-	return h.Reserve.appendTo(b, h.Time)
+	b = h.Reserve.appendTo(b, h.Time)
+	if h.Version() >= version.RunningTotals {
+		b = appendLastRan(b, h.Silent)
+	}
+	return b
 }
 
 func readHeader(r *reader) (_ Header, format uint64, _ error) {
@@ -201,6 +207,9 @@ func readHeader(r *reader) (_ Header, format uint64, _ error) {
 	}
 	if h.version >= version.Reserve {
 		h.Reserve = readReserve(r, h.Time)
+	}
+	if h.version >= version.RunningTotals {
+		h.Silent = readLastRan(r)
 	}
 	return h, format, r.err
 }

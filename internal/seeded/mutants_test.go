@@ -181,6 +181,7 @@ var mutants = []mutant{
 	{"a total replaces what was counted", TestABillDoesNotDependOnHowItsOwnerEnded, "usage", edits{mutate.False("total-replaces")}},
 	{"every takeover knows when the last owner ran", TestABillDoesNotDependOnHowItsOwnerEnded, "usage", edits{mutate.Statement("last-ran", "return s.crashedUs(claim)")}},
 	{"an invited join is not judged for load", TestLoadIsJudgedAtTheInvitationAndNotAgain, "expectation", edits{mutate.False("invitation-binds")}},
+	{"a replaced owner passes its counts on", TestAWorkerThatForwardsOnWithNoStoreAndNoSpareIsBilledForThat, "usage", edits{mutate.Skip("parting-readings")}},
 	{"a drain hands totals over", TestADrainThatFencesATallyLosesNothing, "usage", edits{mutate.Skip("hand-totals-over")}},
 	{"a new era recalls the bills", TestANewEraOnAWholeLogEndsTheSessionsWithTheirSummaries, "expectation", edits{mutate.Statement("recall-bills", "interrupted := false")}},
 	{"a stale reading is not used", TestAReadingCountsOnlyUntilTheNextIsOverdue, "usage", edits{mutate.True("stale-reading")}},

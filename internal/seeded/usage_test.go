@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -278,9 +277,8 @@ func (d *desk) summariesOfEnds() (all []*signalpb.Summary) {
 	return all
 }
 
-// The store takes the worker to have stopped when it last heard it.
+// The store takes the worker to have stopped when it last heard it, and only the worker knows better.
 func TestAWorkerThatForwardsOnWithNoStoreAndNoSpareIsBilledForThat(t *testing.T) {
-	knownbug.Expect(t, "and she is billed")
 	billStays(t, 0.02, func(w *World, r *Room) {
 		w.Run(20 * second)
 		owner := r.Owner()

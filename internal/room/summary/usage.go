@@ -54,8 +54,12 @@ func (m *Meter) ToLog(logged *logpb.Usage, logVersion uint32) *logpb.Usage {
 }
 
 func forecast(logged *logpb.Usage, untilMs int64) Bytes {
-	seconds := float64(max(untilMs-logged.GetToMs(), 0)) / 1000
-	return Bytes{uint64(float64(logged.GetUplinkRate()) * seconds), uint64(float64(logged.GetDownlinkRate()) * seconds)}
+	return BytesIn(logged, time.Duration(max(untilMs-logged.GetToMs(), 0))*time.Millisecond)
+}
+
+// BytesIn returns what passes in some time at the rates of a count.
+func BytesIn(u *logpb.Usage, length time.Duration) Bytes {
+	return Bytes{uint64(float64(u.GetUplinkRate()) * length.Seconds()), uint64(float64(u.GetDownlinkRate()) * length.Seconds())}
 }
 
 // AfterCrash adds an estimate of what an owner had not logged by when it last ran, which is 0 if that is not known.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/health"
+	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -68,12 +69,43 @@ func TestARoomOnAnOldDiskIsNotBilledForTheDisksAge(t *testing.T) {
 	})
 }
 
-func TestALeaderThatNeverHeardADeadWorkerHasNothingEstimated(t *testing.T) {
-	s, workers := withStandby(t)
-	s.startMeeting(workers[0])
-	s.conclude()
-	s.term = New(s.now, s.table, Config{Retention: time.Minute, Outage: time.Second})
+// The whole store restarts twice while the room waits for a worker.
+func TestALeaderThatNeverHeardADeadWorkerGoesByTheLeadersBeforeIt(t *testing.T) {
+	for name, deadFor := range map[string]time.Duration{"it died long before": 12 * time.Second, "it died with the store": 0} {
+		t.Run(name, func(t *testing.T) {
+			s, workers := withStandby(t)
+			s.startMeeting(workers[0])
+			s.term.pendingBatch.Header.Upgrade()
+			died, beats := s.now, s.view[1].Heartbeat
+			for i := range s.view[1:] {
+				s.view[1+i].Heartbeat = nil
+			}
+			lead := func(length time.Duration, observe func()) {
+				for end := s.now.Add(length); ; s.beginNext() {
+					observe()
+					s.term.round.changesHeader = true // A leader commits at each of its heartbeats.
+					s.conclude()
+					s.transcript = nil
+					if !s.now.Before(end) {
+						break
+					}
+				}
+				s.restartAfter(5 * time.Second)
+			}
+			lead(deadFor, func() { s.view[0].Closed, s.view[0].Silence = deadFor > 0, s.now.Sub(died) })
+			neverHeard := func() { s.view[0] = health.Observation{ID: 1, Silence: s.now.Sub(s.term.woke)} }
+			lead(8*time.Second, neverHeard)
+			s.view[1].Heartbeat = beats
+			s.expectLastRan(died, neverHeard)
+		})
+	}
+}
+
+func (s *service) restartAfter(outage time.Duration) {
+	s.now = s.now.Add(outage)
+	if err := s.table.Apply(roomlog.Fence(s.table, s.table.Header().Era, s.now.UnixMicro())); err != nil {
+		s.Fatal(err)
+	}
+	s.term = New(s.now, s.table, Config{Retention: time.Minute, Outage: outage})
 	s.term.Begin(s.now, s.now.UnixMicro())
-	began := s.now
-	s.expectLastRan(time.UnixMicro(0), func() { s.view[0] = health.Observation{ID: 1, Silence: s.now.Sub(began)} })
 }

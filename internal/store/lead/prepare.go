@@ -122,24 +122,6 @@ func (t *Term) claim(move placement.Move, loaded uint64) {
 	r.Moves, r.loaded, r.Claims = append(r.Moves, move), append(r.loaded, loaded), append(r.Claims, t.pendingBatch.PutClaim(move.Room, claim))
 }
 
-// lastRanUs returns until when the owner of a room that is being taken over ran it. That is 0 if this
-// node has never heard the owner, which may then have died at any time while the room waited for a worker.
-func (t *Term) lastRanUs(move placement.Move) int64 {
-	last, led := t.pendingBatch.Holder(move.Room), t.now.Sub(t.woke)
-	stopped, known := t.Placer.Stopped(last.GetOwner().GetId())
-	if !known {
-		return 0
-	}
-	stopped = max(stopped, move.Released)
-	unheardSinceOutage := led < stopped+staleHeartbeats
-	// The store itself releases a room that it has found on an old disk, whose worker may have left it long ago.
-	onlyOnDisk := move.Cause == logpb.Claim_CAUSE_RELEASED && last.GetLineage() != t.cfg.Lineage
-	if t.outage > 0 && (unheardSinceOutage || onlyOnDisk) {
-		stopped = max(stopped, led+t.outage)
-	}
-	return t.pendingBatch.Header.Time - stopped.Microseconds()
-}
-
 func (t *Term) sendPrepare(p *preparation, clock int64) {
 	if successor, room := t.workers[p.To.GetId()], t.table.Room(p.Room); successor != nil && room != nil {
 		t.sendLog(successor, room, &clusterpb.Prepare{TimeUs: clock})

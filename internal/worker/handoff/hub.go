@@ -45,8 +45,8 @@ type Network struct {
 	Dial func(*Link)
 	// ViaGateway asks the gateways to pass evictions on.
 	ViaGateway func(*clusterpb.Evictions)
-	// Find returns the owner of a room's epoch on this worker, or nil.
-	Find func(room string, epoch uint64) OldOwner
+	// Find returns the owner on this worker that a claim has replaced, or nil.
+	Find func(room string, claim *logpb.Claim) OldOwner
 }
 
 // Hub is what the handoffs of one worker share. Any goroutine may use it.

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/link"
-	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -148,7 +147,7 @@ func (h *Hub) Accept(c Conn) *Link {
 // Serve gives a stream to the room's owner. The request itself is proof that the
 // claim has committed, and it often comes before the store's Revoke.
 func (l *Link) Serve(id uint32, request *clusterpb.HandoffRequest) {
-	o := l.hub.Find(request.Room, uint64(epochs.Before(ClaimIn(request))))
+	o := l.hub.Find(request.Room, ClaimIn(request))
 	s := &stream{link: l, id: id, heard: true}
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -54,10 +54,7 @@ func (o *Owner) fromMedia(event plane.Event) {
 			o.views.hear(e.Tracks)
 		}
 	case plane.Notice:
-		if o.phase != Stopped && o.provesSuccession(e) {
-			o.revoked.Store(true)
-			o.stop()
-		}
+		o.noticed(e)
 	case plane.Precopied:
 		o.outgoing.precopied(e.Parts)
 	case plane.Exported:

@@ -105,6 +105,27 @@ func (m *meters) read(standby *logpb.Worker, everybody bool) {
 	if standby == nil || !m.forwarding() || m.state.Version() < version.RunningTotals {
 		return
 	}
+	m.host.Readings.Add(standby, m.take(everybody))
+}
+
+// part leaves everybody's bytes to a successor, as they were when that took the room over. What passed later is taken off by its rate.
+func (m *meters) part(standby *logpb.Worker, replaced time.Duration) {
+	if !m.forwarding() || m.state.Version() < version.RunningTotals {
+		return
+	}
+	last, late := m.take(true), max(m.clock()-replaced, 0)
+	last.TimeMs = min(last.TimeMs, replaced.Milliseconds())
+	for _, r := range last.People {
+		p := m.people[r.Participant]
+		total, stayed := p.usage.Total(), min(max(p.peer.LastHeard()-replaced, 0), late)
+		after, unsure := summary.BytesIn(total, stayed), summary.BytesIn(total, late)
+		r.Uplink, r.Downlink = r.Uplink-min(after.Uplink, r.Uplink), r.Downlink-min(after.Downlink, r.Downlink)
+		r.Estimated = min(r.Estimated+unsure.Uplink+unsure.Downlink, r.Uplink+r.Downlink)
+	}
+	m.host.Readings.Part(last, standby)
+}
+
+func (m *meters) take(everybody bool) *clusterpb.RoomReadings {
 	var taken []*clusterpb.Reading
 	now := m.clock()
 	for _, p := range m.people {
@@ -122,7 +143,7 @@ func (m *meters) read(standby *logpb.Worker, everybody bool) {
 			r.Participant, taken = p.id, append(taken, r)
 		}
 	}
-	m.host.Readings.Add(standby, &clusterpb.RoomReadings{Room: m.name, Epoch: m.epoch, TimeMs: now.Milliseconds(), People: taken})
+	return &clusterpb.RoomReadings{Room: m.name, Epoch: m.epoch, TimeMs: now.Milliseconds(), People: taken}
 }
 
 // read takes a reading, and says when the next is due. A room that is not streaming is read only in rounds.

@@ -402,7 +402,7 @@ func (o *Owner) revoke(m *clusterpb.Revoke) {
 			o.log.Info("room lost", "to", claim.GetOwner().GetName(), "cause", causeName(claim.Cause))
 		}
 		o.reception.referTo(claim)
-		o.stop()
+		o.stopFor(claim)
 	}
 }
 

@@ -25,7 +25,14 @@ func (o *Owner) superseded(claim *logpb.Claim, serving bool) {
 		return
 	}
 	o.log.Info("room lost", "to", claim.Owner.GetName(), "told_by", "its successor")
+	o.stopFor(claim)
+}
+
+// stopFor stops an owner that a claim has replaced. A client's proof tells only the claim's time, so the worker may have to pass the readings on later.
+func (o *Owner) stopFor(claim *logpb.Claim) {
 	o.revoked.Store(true)
+	o.meters.part(o.transports.standby, claimedAt(claim)) //mutant:parting-readings
+	o.host.Readings.SendParting(o.name, claim)
 	o.stop()
 }
 
@@ -45,19 +52,29 @@ func (o *ownership) successionProof() []byte {
 	return o.host.Keys.Seal(plain, o.successionContext())
 }
 
-// provesSuccession reports whether a client has shown a true proof.
-func (o *ownership) provesSuccession(notice plane.Notice) bool {
+// noticed takes a client's word that the room has a later owner.
+func (o *Owner) noticed(notice plane.Notice) {
+	if o.phase == Stopped {
+		return
+	}
+	if claim := o.provenClaim(notice); claim != nil {
+		o.stopFor(claim)
+	}
+}
+
+// provenClaim returns what a client's proof tells of a later claim, or nil if it is no true one.
+func (o *ownership) provenClaim(notice plane.Notice) *logpb.Claim {
 	plain, err := o.host.Keys.Open(notice.Proof, o.successionContext())
 	if err != nil || len(plain) != 16 {
-		return false
+		return nil
 	}
 	epoch, claimed := binary.BigEndian.Uint64(plain), int64(binary.BigEndian.Uint64(plain[8:]))
 	// Epochs are a shard's own. The time rules out an old proof from another shard.
 	if epoch <= o.epoch || claimed < o.claim.GetTimeUs() {
-		return false
+		return nil
 	}
 	o.log.Info("room lost", "to_epoch", epoch, "told_by", notice.Peer.Identity)
-	return true
+	return &logpb.Claim{Epoch: epoch, TimeUs: claimed}
 }
 
 // startServing stops the room's failed owners, once a gateway has reached this one or the meeting has ended.

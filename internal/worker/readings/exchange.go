@@ -65,6 +65,7 @@ type Exchange struct {
 	mu       sync.Mutex
 	outboxes map[uint64]*outbox
 	rooms    map[string]*held
+	partings map[string]parting
 }
 
 // outbox has what one worker is yet to be sent, in datagrams of which the last has this size.
@@ -86,7 +87,7 @@ type held struct {
 
 // NewExchange takes the workers' key, and the worker's monotonic clock. The caller must still set Send.
 func NewExchange(keys liveness.Sealer, now func() time.Duration) *Exchange {
-	return &Exchange{keys: keys, now: now, unopened: make(chan []byte, maxUnopened), outboxes: map[uint64]*outbox{}, rooms: map[string]*held{}}
+	return &Exchange{keys: keys, now: now, unopened: make(chan []byte, maxUnopened), outboxes: map[uint64]*outbox{}, rooms: map[string]*held{}, partings: map[string]parting{}}
 }
 
 // Add has the next Flush send a room's readings to a worker.
@@ -209,6 +210,7 @@ func (e *Exchange) Expire(standsBy func(room string) bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	now := e.now()
+	maps.DeleteFunc(e.partings, func(_ string, p parting) bool { return now-p.at > keepFor })
 	for name, h := range e.rooms {
 		if standsBy(name) {
 			h.used = now
