@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -221,13 +222,22 @@ func TestARestoredShardYieldsANameThatItHadPassedOn(t *testing.T) {
 
 // Each restore comes with a restart of every server, while the added shard is down. Only their settings then know of it.
 func TestAShardThatGoesBackWithItsServersMakesNoRoom(t *testing.T) {
-	for _, copied := range []string{"before the addition", "while it was pending"} {
+	for _, copied := range []string{"before the addition", "while it was pending", "between an undoing and a repeat", "in the repeat"} {
 		t.Run(copied, func(t *testing.T) {
 			g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 1})
 			first, second, worker, gateway := g.Process("s1"), g.extra.Process("s1"), g.Process("w1"), g.Process("g1")
+			active, setting := uint64(3), g.extra.StoreID(0).String()+"@"+g.second
+			if strings.Contains(copied, "repeat") {
+				g.setShards(true, "has version 2", g.first, g.second)
+				g.setShards(true, "has version 3", g.first)
+				active, setting = 5, g.second // As on Kubernetes, they name no id.
+			}
 			g.check(first.SaveDisk())
 			g.setShards(true, "They wait for: gateway g1, worker w1", g.first, g.second)
-			g.AddToSettings(g.extra.StoreID(0).String() + "@" + g.second)
+			if copied == "in the repeat" {
+				g.check(first.SaveDisk())
+			}
+			g.AddToSettings(setting)
 			g.crashAndRestart(worker)
 			g.check(worker.Ready(g.context()))
 			if copied == "while it was pending" {
@@ -236,7 +246,7 @@ func TestAShardThatGoesBackWithItsServersMakesNoRoom(t *testing.T) {
 				g.check(first.SaveDisk())
 			}
 			g.crashAndRestart(gateway)
-			g.awaitList(g.Cluster, 3)
+			g.awaitList(g.Cluster, active)
 			name := roomOf(1, "saved")
 			g.rooms("", "create", name, "--metadata", "agenda")
 
@@ -338,4 +348,19 @@ func TestAShardThatTakesAnothersPlaceKeepsTheEarlierCordons(t *testing.T) {
 	if len(cordons) != 1 {
 		t.Errorf("the new shard has the cordons %v", cordons)
 	}
+}
+
+func TestAGatewayThatNamesADeadShardAfterAPowerCutSaysSo(t *testing.T) {
+	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 1})
+	g.setShards(true, "has version 2", g.first, g.second)
+	g.setShards(true, "has version 3", g.first)
+	g.check(errors.Join(g.extra.Process("s1").Kill(), g.Process("s1").SaveDisk()))
+	first := g.Process("s1")
+	g.check(first.Kill())
+	<-first.Exited()
+	g.check(errors.Join(first.RollBackDisk(), first.Restart(g.context())))
+	stale := g.startStray(cluster.Gateway, g.first, g.second)
+	g.await(stale.blamesItsFlags)
+	g.revive(g.extra.Process("s1"))
+	g.enter("ada", roomOf(1, "moved"), "ws://"+stale.listen+"/v1/signal")
 }

@@ -68,7 +68,7 @@ func Valid(list *logpb.ShardList) bool {
 }
 
 func successor(list *logpb.ShardList, shards []*logpb.ShardList_Shard) *logpb.ShardList {
-	next := &logpb.ShardList{Version: list.GetVersion() + 1, Shards: shards, Earlier: list.GetEarlier(), Floor: list.GetFloor(), Series: list.GetSeries()}
+	next := &logpb.ShardList{Version: list.GetVersion() + 1, Shards: shards, Earlier: list.GetEarlier(), Floor: list.GetFloor(), Series: list.GetSeries(), Generation: list.GetGeneration()}
 	if stores := Stores(list.GetShards()); len(stores) > 0 && !slices.Equal(stores, Stores(shards)) {
 		next.Earlier = append([]*logpb.ShardList_Earlier{{Stores: stores}}, next.Earlier[:min(len(next.Earlier), rememberedLists-1)]...)
 	}

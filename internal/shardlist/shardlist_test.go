@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -35,17 +34,5 @@ func TestAListRemembersTheLastOnesBeforeIt(t *testing.T) {
 		if is, was := Is(list, c.stores), Was(list, c.stores); is != c.is || was != c.was {
 			t.Errorf("%v is the list: %v, and was: %v", c.stores, is, was)
 		}
-	}
-}
-
-// The first shard is restored from between the undoing of an addition and its repeat. A server that has the added shard in its
-// settings, and cannot hear it, then takes the restored list for a later one, and has rooms made twice.
-func TestThePresentSettingsAreNoEarlierListOfARestoredShard(t *testing.T) {
-	knownbug.Expect(t, "pass for an earlier list")
-	one, two := []*logpb.ShardList_Shard{{Store: 1}}, []*logpb.ShardList_Shard{{Store: 1}, {Store: 2}}
-	undone := Extend(Extend(&logpb.ShardList{Version: 1, Shards: one}, two), one)
-	present := Activate(Extend(undone, two))
-	if Was(undone, Stores(present.GetShards())) {
-		t.Error("the present shards pass for an earlier list")
 	}
 }

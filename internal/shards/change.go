@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/storeid"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -195,6 +196,7 @@ func (c *change) rehash(ctx context.Context) (*logpb.ShardList, error) {
 // decide has the first shard commit the list that follows its own.
 func (c *change) decide(ctx context.Context, next *logpb.ShardList, seal uint64) error {
 	first := c.wanted[0]
+	next.Generation = epochs.Epoch(max(first.state.GetFloor(), next.GetFloor())).Generation() // The shard takes the list's floor.
 	if err := first.start(ctx, next, seal); err != nil {
 		return err
 	}

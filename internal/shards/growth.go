@@ -53,8 +53,16 @@ func (c *change) grow(ctx context.Context) (*logpb.ShardList, error) {
 
 // inSettings reports whether the process's own settings have the shard at a position of its list.
 func (s *Set) inSettings(position int) bool {
-	sh := s.shard(position)
-	return position < len(s.given) && (s.given[position] == sh || s.given[position].identity.get() == sh.identity.get())
+	if position >= len(s.given) {
+		return false
+	}
+	given, sh := s.given[position], s.shard(position)
+	if given == sh || given.identity.get() != 0 {
+		return given.identity.get() == sh.identity.get()
+	}
+	// The list came before the shard's first answer, and replaced the link by which the settings would have learnt its id.
+	listed := s.list.Load().GetShards()[position].GetAddresses()
+	return slices.ContainsFunc(given.addresses, func(address string) bool { return slices.Contains(listed, address) })
 }
 
 // pendingPositions returns those of the shards that have no names yet.
@@ -76,7 +84,10 @@ func (s *Set) SendToPending(m *clusterpb.ToStore) {
 // have had names for long, if the first shard was restored. Gateways alone ask for rooms to be made.
 func (l *layout) doubtsPending() bool {
 	s := l.set
-	unheard := func(position int) bool { return s.inSettings(position) && s.shard(position).heardUs.Load() == 0 }
+	unheard := func(position int) bool {
+		unnamed := position < len(s.given) && s.given[position].identity.get() == 0
+		return (unnamed || s.inSettings(position)) && s.shard(position).heardUs.Load() == 0
+	}
 	return s.cfg.Hello.GetGateway() != "" && slices.ContainsFunc(s.pendingPositions(), unheard) //mutant:hear-pending-shards
 }
 

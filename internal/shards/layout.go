@@ -31,6 +31,7 @@ type layout struct {
 	// accepted has the shards that have accepted the process, with their last heartbeats. It is nil after an objection.
 	accepted map[*shard]*clusterpb.LeaderHeartbeat
 	hangUp   context.CancelFunc
+	doubted  doubted
 }
 
 // reset forgets who has accepted. HangUp closes the links that are about to be made.
@@ -46,6 +47,16 @@ func (l *layout) list() *logpb.ShardList { return l.set.list.Load() }
 func (l *layout) hear(from *shard, list *logpb.ShardList) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	own := l.set.stores()
+	if takenOut := shardlist.Was(list, own) && !shardlist.Is(list, own); !takenOut || !l.mayBeRestored(list) {
+		l.take(from, list)
+	} else if from.index == 0 || l.doubted.list == nil {
+		l.doubted = doubted{from, list}
+	}
+}
+
+// take follows a shard's list, if that is the newest and fits the settings.
+func (l *layout) take(from *shard, list *logpb.ShardList) {
 	own := l.set.stores()
 	// Only ids that are not known yet can make it both, and the shard that keeps silent may be one that was taken out.
 	is, was := shardlist.Is(list, own), shardlist.Was(list, own)
@@ -89,6 +100,7 @@ func describeStores(stores []uint64) string {
 func (l *layout) accept(sh *shard, leader *link.Conn, beat *clusterpb.LeaderHeartbeat) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.settleDoubt(sh, beat)
 	switch own := l.set.stores(); {
 	case shardlist.Repeats(own):
 		l.hangUpLocked(fmt.Errorf("%w: --store names one store as several shards (%s): put all of a shard's nodes in one flag, with commas", ErrRefused, describeStores(own)))

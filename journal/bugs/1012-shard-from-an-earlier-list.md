@@ -41,7 +41,23 @@ The reminder and its wait of 1.5 s are gone.
 
 **Cost.** Adding a shard takes a rolling restart. A cordon that is made meanwhile is sent to the pending shard once, with no answer awaited.
 
-**Left.** Servers that were away throughout, or are put back on the old settings, are not protected. Nor is a copy from between the undoing of an addition and its repeat.
+**Left.** Servers that were away throughout, or are put back on the old settings, are not protected.
 
-It was proposed to close that last case by never using a version of the list twice. But versions already rise through an undoing, and settings have none. What repeats is the list of stores, as the marked `TestThePresentSettingsAreNoEarlierListOfARestoredShard` shows.
-The restored shard, the settings and the silent added shard are then just as after taking out a dead pending shard, when the manual promises that servers start. Only a ban on adding a store again would tell the two apart, and only for settings that name the stores' ids. We have not built that.
+## A copy from between the undoing of an addition and its repeat
+
+The present settings then pass for an earlier list of the restored shard, so a gateway dropped the added shard and had its rooms made again.
+We had argued that this looks just like the taking out of a dead shard, after which the manual promises that servers start. It differs in one way: a restored shard has begun a new generation.
+
+**Fix.** A list says in which generation of the first shard it was made. A starting gateway whose settings name a shard that the list lacks takes the list at once only while that generation lasts. Otherwise it first waits to hear that shard, and says so.
+
+| Option | Why not |
+| --- | --- |
+| Never use a version of the list twice | Versions already rise through an undoing. What repeats is the list of stores |
+| Ban adding a store again | Settings on Kubernetes name no ids, and a new store has the old one's addresses |
+| Always wait for the silent shard | Old settings would stop every gateway that restarts after a shard was taken out |
+
+Settings with no ids had two more faults when a shard was added for the second time. A gateway did not wait for a pending shard in a copy from during the repeat. And a server that got the list before the shard's first answer never counted as ready for it.
+
+**Tests.** `e2e.TestAShardThatGoesBackWithItsServersMakesNoRoom` has both new copies, and made a room twice in each without the fix. It replaces a marked test that asked only whether the settings pass for an earlier list, which they still do. `TestAGatewayThatNamesADeadShardAfterAPowerCutSaysSo` shows the cost.
+
+**Cost.** Once most of the first shard's nodes have restarted together, a gateway does not start with a dead shard that was taken out in its `--store`. A list that the last release made has no generation, and is taken as before.

@@ -581,8 +581,10 @@ type ShardList struct {
 	// Stays the same while shards are only added. A shard may take any later list of its series, whatever rooms it has.
 	Series uint64 `protobuf:"fixed64,5,opt,name=series,proto3" json:"series,omitempty"`
 	// How many of the last shards were added in this series, and how many of those have yet to be given any names.
-	Added         uint32 `protobuf:"varint,6,opt,name=added,proto3" json:"added,omitempty"`
-	Pending       uint32 `protobuf:"varint,7,opt,name=pending,proto3" json:"pending,omitempty"`
+	Added   uint32 `protobuf:"varint,6,opt,name=added,proto3" json:"added,omitempty"`
+	Pending uint32 `protobuf:"varint,7,opt,name=pending,proto3" json:"pending,omitempty"`
+	// The first shard's, when a command last changed the list. The last release left it at 0.
+	Generation    uint32 `protobuf:"varint,950,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -662,6 +664,13 @@ func (x *ShardList) GetAdded() uint32 {
 func (x *ShardList) GetPending() uint32 {
 	if x != nil {
 		return x.Pending
+	}
+	return 0
+}
+
+func (x *ShardList) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
 	}
 	return 0
 }
@@ -814,7 +823,7 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\bsnapshot\x18\x03 \x01(\fR\bsnapshot\x12+\n" +
 	"\x11snapshot_position\x18\x04 \x01(\x04R\x10snapshotPosition\x12\x14\n" +
 	"\x05first\x18\x05 \x01(\x04R\x05first\x12-\n" +
-	"\arecords\x18\x06 \x03(\v2\x13.lantern.log.RecordR\arecords\"\xd3\x02\n" +
+	"\arecords\x18\x06 \x03(\v2\x13.lantern.log.RecordR\arecords\"\xf4\x02\n" +
 	"\tShardList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
 	"\x06shards\x18\x02 \x03(\v2\x1c.lantern.log.ShardList.ShardR\x06shards\x128\n" +
@@ -822,7 +831,10 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x12\x16\n" +
 	"\x06series\x18\x05 \x01(\x06R\x06series\x12\x14\n" +
 	"\x05added\x18\x06 \x01(\rR\x05added\x12\x18\n" +
-	"\apending\x18\a \x01(\rR\apending\x1a;\n" +
+	"\apending\x18\a \x01(\rR\apending\x12\x1f\n" +
+	"\n" +
+	"generation\x18\xb6\a \x01(\rR\n" +
+	"generation\x1a;\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x1a!\n" +
