@@ -79,7 +79,7 @@ func SetList(ctx context.Context, cfg Config) (_ *logpb.ShardList, unready []str
 	if err != nil {
 		return nil, nil, err
 	}
-	return list, c.wanted[0].state.GetUnready(), nil
+	return list, c.unreadyServers(), nil
 }
 
 func (c *change) make(ctx context.Context, cfg Config) (*logpb.ShardList, error) {

@@ -42,6 +42,11 @@ func (c *change) grow(ctx context.Context) (*logpb.ShardList, error) {
 	if err == nil && list.GetPending() > 0 {
 		err = c.awaitLinks(ctx, list)
 	}
+	for _, later := range c.wanted[1:] {
+		if err == nil && list.GetPending() > 0 {
+			err = later.inspect(ctx) // It names its unready workers.
+		}
+	}
 	if err == nil {
 		err = c.copyCordons(ctx)
 	}
@@ -91,21 +96,37 @@ func (l *layout) doubtsPending() bool {
 	return s.cfg.Hello.GetGateway() != "" && slices.ContainsFunc(s.pendingPositions(), unheard) //mutant:hear-pending-shards
 }
 
-// tellReadiness tells the first shard's leader whether this server is ready for the pending shards, if there are any.
-func (l *layout) tellReadiness(leader *link.Conn) {
+// tellReadiness tells a shard's leader whether this server is ready for the pending shards, if there are any and it asks.
+func (l *layout) tellReadiness(to *shard, leader *link.Conn) {
 	s, pending := l.set, l.set.pendingPositions()
-	if len(pending) == 0 || !l.isServer() {
+	isGateway := s.cfg.Hello.GetGateway() != ""
+	asks := to.index == 0 || to.index < s.Count() && !isGateway
+	if len(pending) == 0 || !l.isServer() || !asks {
 		return
 	}
 	unready := func(position int) bool {
 		sh := s.shard(position)
-		return !s.inSettings(position) || l.accepted[sh] == nil || sh.promptFor() == 0
+		unheard := s.Linked(position) && (l.accepted[sh] == nil || sh.promptFor() == 0)
+		return !s.inSettings(position) || unheard
 	}
 	ready := l.list().GetVersion()
 	if slices.ContainsFunc(pending, unready) {
 		ready = 0
 	}
-	leader.Send(&clusterpb.ToStore{ReadyForList: &ready})
+	awaitsWorkers := func(sh *shard) bool {
+		return sh.promptFor() > 0 && (l.accepted[sh] == nil || l.accepted[sh].GetAwaitsWorkers())
+	}
+	othersAwait := isGateway && slices.ContainsFunc(s.all()[1:s.Count()], awaitsWorkers)
+	leader.Send(&clusterpb.ToStore{ReadyForList: &ready, OthersAwaitWorkers: othersAwait})
+}
+
+// unreadyServers returns those for which any shard has said that the pending ones wait.
+func (c *change) unreadyServers() (names []string) {
+	for _, l := range c.wanted {
+		names = append(names, l.state.GetUnready()...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // upgradeAdded brings the stores that are being added to the cluster's version. No upgrade reaches a store that is in no list.

@@ -115,9 +115,7 @@ func (l *layout) accept(sh *shard, leader *link.Conn, beat *clusterpb.LeaderHear
 		agrees = l.list() == nil || !l.isServer()
 	}
 	agrees = agrees && (sh.index >= l.set.Count() || !l.doubtsPending())
-	if sh.index == 0 {
-		l.tellReadiness(leader)
-	}
+	l.tellReadiness(sh, leader)
 	if agrees {
 		l.accepted[sh] = beat
 	} else {

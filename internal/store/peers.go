@@ -38,8 +38,9 @@ type peer struct {
 	unanswered atomic.Int32
 	// upgrading is its last word on whether the cluster has an unfinished upgrade.
 	upgrading atomic.Bool
-	// readyForList is its last word on the pending shards, as in clusterpb.ToStore.
-	readyForList atomic.Uint64
+	// These two are its last word on the pending shards, as in clusterpb.ToStore.
+	readyForList       atomic.Uint64
+	othersAwaitWorkers atomic.Bool
 	// The set's lock guards beat, which is the last heartbeat sent.
 	beat *clusterpb.LeaderHeartbeat
 }

@@ -232,9 +232,11 @@ type ToStore struct {
 	Ask bool `protobuf:"varint,21,opt,name=ask,proto3" json:"ask,omitempty"`
 	// With a server's Hello or ask: when it last heard them, one of its shards had yet to commit the sender's version.
 	Upgrading bool `protobuf:"varint,190,opt,name=upgrading,proto3" json:"upgrading,omitempty"`
-	// With no kind, from a server to the first shard, while the list has pending shards: that
-	// list's version if the sender's own settings name them and it hears them, and else 0. From version 6.
+	// With no kind, from a gateway to the first shard and from a worker to each that has names, while the list has pending shards: that
+	// list's version if the sender's own settings name them and it hears those that it links to, and else 0. From version 6.
 	ReadyForList *uint64 `protobuf:"varint,201,opt,name=ready_for_list,json=readyForList,proto3,oneof" json:"ready_for_list,omitempty"`
+	// With a gateway's ready_for_list: a later shard that it hears has workers which are not ready.
+	OthersAwaitWorkers bool `protobuf:"varint,912,opt,name=others_await_workers,json=othersAwaitWorkers,proto3" json:"others_await_workers,omitempty"`
 	// With a call that changes something: a Drain, or a Locate that creates.
 	Attempt *Attempt `protobuf:"bytes,70,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// With a Locate or a Read, after FAILURE_NOT_CLEARED.
@@ -336,6 +338,13 @@ func (x *ToStore) GetReadyForList() uint64 {
 		return *x.ReadyForList
 	}
 	return 0
+}
+
+func (x *ToStore) GetOthersAwaitWorkers() bool {
+	if x != nil {
+		return x.OthersAwaitWorkers
+	}
+	return false
 }
 
 func (x *ToStore) GetAttempt() *Attempt {
@@ -1788,7 +1797,9 @@ type LeaderHeartbeat struct {
 	// The version of the list of shards that the shard has committed, or 0 if it has none.
 	ListVersion uint64 `protobuf:"varint,100,opt,name=list_version,json=listVersion,proto3" json:"list_version,omitempty"`
 	// The upper half of the epoch at which new rooms start. From version 6.
-	Generation    uint32 `protobuf:"varint,200,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint32 `protobuf:"varint,200,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The list has pending shards, and some of this shard's workers may not be ready for them.
+	AwaitsWorkers bool `protobuf:"varint,911,opt,name=awaits_workers,json=awaitsWorkers,proto3" json:"awaits_workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1919,6 +1930,13 @@ func (x *LeaderHeartbeat) GetGeneration() uint32 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *LeaderHeartbeat) GetAwaitsWorkers() bool {
+	if x != nil {
+		return x.AwaitsWorkers
+	}
+	return false
 }
 
 // Ticket is what a gateway seals for a client. It begins as a lantern.log.Claim does.
@@ -5192,13 +5210,14 @@ var File_clusterpb_store_proto protoreflect.FileDescriptor
 
 const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x15clusterpb/agent.proto\x1a\x18clusterpb/liveness.proto\x1a\x17clusterpb/restore.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\xb6\x0e\n" +
+	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x15clusterpb/agent.proto\x1a\x18clusterpb/liveness.proto\x1a\x17clusterpb/restore.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\xe9\x0e\n" +
 	"\aToStore\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x17\n" +
 	"\atime_us\x18\x11 \x01(\x03R\x06timeUs\x12\x10\n" +
 	"\x03ask\x18\x15 \x01(\bR\x03ask\x12\x1d\n" +
 	"\tupgrading\x18\xbe\x01 \x01(\bR\tupgrading\x12*\n" +
-	"\x0eready_for_list\x18\xc9\x01 \x01(\x04H\x01R\freadyForList\x88\x01\x01\x122\n" +
+	"\x0eready_for_list\x18\xc9\x01 \x01(\x04H\x01R\freadyForList\x88\x01\x01\x121\n" +
+	"\x14others_await_workers\x18\x90\a \x01(\bR\x12othersAwaitWorkers\x122\n" +
 	"\aattempt\x18F \x01(\v2\x18.lantern.cluster.AttemptR\aattempt\x129\n" +
 	"\tclearance\x18\xaa\x01 \x01(\v2\x1a.lantern.cluster.ClearanceR\tclearance\x12.\n" +
 	"\x05hello\x18\x02 \x01(\v2\x16.lantern.cluster.HelloH\x00R\x05hello\x12:\n" +
@@ -5316,7 +5335,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x0fmedia_addresses\x18* \x03(\tR\x0emediaAddresses\x12\x12\n" +
 	"\x04cell\x18, \x01(\rR\x04cell\x12&\n" +
 	"\x0eserved_lineage\x18\xa0\x06 \x01(\x04R\rservedLineageJ\x04\b\n" +
-	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b+\x10,\"\x9e\x03\n" +
+	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b+\x10,\"\xc6\x03\n" +
 	"\x0fLeaderHeartbeat\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bprogress\x18\x02 \x01(\x04R\bprogress\x12\x17\n" +
@@ -5334,7 +5353,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\flist_version\x18d \x01(\x04R\vlistVersion\x12\x1f\n" +
 	"\n" +
 	"generation\x18\xc8\x01 \x01(\rR\n" +
-	"generation\"\x83\x01\n" +
+	"generation\x12&\n" +
+	"\x0eawaits_workers\x18\x8f\a \x01(\bR\rawaitsWorkers\"\x83\x01\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
 	"\x05owner\x18\x03 \x01(\v2\x13.lantern.log.WorkerR\x05owner\x128\n" +
