@@ -113,6 +113,7 @@ type Placer struct {
 	// standbyPace bounds the changes of standbys, and newStandbys has those that nobody has been told of.
 	standbyPace pace
 	newStandbys []*room
+	survey      zoneSurvey
 	unavoidable unavoidable
 	// These are positions among the workers, which take turns.
 	nextOwner, nextSample, nextSecond, nextOpening int
@@ -192,6 +193,7 @@ func (p *Placer) Step(now time.Time, view []health.Observation, quorum int) Plan
 	p.drain()
 	p.balance()
 	p.keepStandbys()
+	p.evenOutStandbys()
 	p.tidy()
 	if len(p.unassigned) > 0 {
 		p.hurry()
