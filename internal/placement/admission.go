@@ -43,12 +43,34 @@ type Filled struct {
 }
 
 // used is the burden of the serving workers.
-func (p *Placer) used() (used need, unmeasured float64) { return p.burdenOf((*worker).serving) }
+func (p *Placer) used() (used need, unmeasured float64) {
+	b := p.burdenOf((*worker).serving)
+	return b.used, b.unmeasured
+}
 
-// burdenOf returns the seats and the measured cost that some workers would have to carry, and the cost of the people whom no report covers yet.
-// What another cell has on its own worker counts only if that worker is among them.
-func (p *Placer) burdenOf(chosen func(*worker) bool) (used need, unmeasured float64) {
-	return p.usedWithout(func(w *worker) bool { return w.borrowed() && !chosen(w) })
+// burden is what some workers would have to carry, and what they have for that.
+type burden struct {
+	// used has the seats and the measured cost, and unmeasured the cost of the people whom no report covers yet.
+	used       need
+	unmeasured float64
+	capacity   need
+	workers    int
+}
+
+// within reports that the workers have the seats, and would stay within a load.
+func (b burden) within(load float64) bool {
+	return b.used.seats <= b.capacity.seats && b.used.cost <= load*b.capacity.cost
+}
+
+// burdenOf counts what another cell has on its own worker only if that worker is among the chosen.
+func (p *Placer) burdenOf(chosen func(*worker) bool) (b burden) {
+	b.used, b.unmeasured = p.usedWithout(func(w *worker) bool { return w.borrowed() && !chosen(w) })
+	for _, w := range p.workers {
+		if chosen(w) {
+			b.capacity, b.workers = b.capacity.plus(w.capacity), b.workers+1
+		}
+	}
+	return b
 }
 
 // usedWithout leaves out what other shards have on some workers.

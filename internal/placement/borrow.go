@@ -137,8 +137,7 @@ func (p *Placer) bringRoomHome(from *worker) {
 
 func (p *Placer) canDoWithout(loans []*worker, limit float64) bool {
 	rest := func(w *worker) bool { return p.sound(w) && !slices.Contains(loans, w) }
-	used, unmeasured := p.burdenOf(rest)
-	return p.wouldCarry(rest, used.plus(need{cost: unmeasured}), limit)
+	return p.wouldCarry(rest, p.burdenOf(rest), limit)
 }
 
 // sound reports whether the shard can count on a worker for more rooms.
@@ -154,34 +153,24 @@ func (p *Placer) lacksWorkers(limit float64) bool {
 	if len(p.rooms) == 0 || slices.ContainsFunc(p.workers, dialling) {
 		return false
 	}
-	used, _ := p.burdenOf(p.sound)
-	capacity, count := p.capacityOf(p.sound)
-	crowded := used.seats > capacity.seats || used.cost > limit*capacity.cost
-	return count < fewestWorkers || crowded || !p.hasSeats(&room{}) || p.loadForRooms() >= maxLoad-borrowAhead
+	b := p.burdenOf(p.sound)
+	return b.workers < fewestWorkers || !b.within(limit) || !p.hasSeats(&room{}) || p.loadForRooms() >= maxLoad-borrowAhead
 }
 
 // ownAreEnough reports whether the cell's own workers would do if no cell borrowed. One with no cell stays shared.
 func (p *Placer) ownAreEnough() bool {
-	used, unmeasured := p.usedWithout(func(w *worker) bool { return w.Cell() != shardlist.EveryCell })
-	return p.wouldCarry(func(w *worker) bool { return !w.borrowed() && p.sound(w) }, used.plus(need{cost: unmeasured}), targetLoad)
+	own := func(w *worker) bool { return !w.borrowed() && p.sound(w) }
+	b := p.burdenOf(own)
+	b.used, _ = p.usedWithout(func(w *worker) bool { return w.Cell() != shardlist.EveryCell })
+	return p.wouldCarry(own, b, targetLoad)
 }
 
-// wouldCarry reports whether some workers alone, less their reserve, would stay within a load.
-func (p *Placer) wouldCarry(chosen func(*worker) bool, used need, limit float64) bool {
-	var alone reserve
-	alone.serving, alone.workers = p.capacityOf(chosen)
+// wouldCarry reports whether some workers alone, less their reserve, would stay within a load under their burden.
+func (p *Placer) wouldCarry(chosen func(*worker) bool, b burden, limit float64) bool {
+	alone := reserve{serving: b.capacity}
 	alone.planLoss(p.workers, chosen)
 	capacity := alone.afterLoss()
-	return alone.workers >= fewestWorkers && used.seats <= returnSeats*capacity.seats && used.cost <= limit*capacity.cost
-}
-
-func (p *Placer) capacityOf(chosen func(*worker) bool) (capacity need, count int) {
-	for _, w := range p.workers {
-		if chosen(w) {
-			capacity, count = capacity.plus(w.capacity), count+1
-		}
-	}
-	return capacity, count
+	return b.workers >= fewestWorkers && b.used.seats <= returnSeats*capacity.seats && b.used.cost+b.unmeasured <= limit*capacity.cost
 }
 
 // forOthers is the part of what a worker uses that other shards account for.
@@ -220,14 +209,13 @@ func (p *Placer) bestLender(share float64) (best int) {
 			counts[o.Cell()]++
 		}
 	}
-	used, unmeasured := p.burdenOf(p.sound)
-	used.cost += min(p.yetToShow(), unmeasured) // Rooms are refused by this too.
-	capacity, count := p.capacityOf(p.sound)
-	limit := max(spareFill, share*used.of(capacity))
+	b := p.burdenOf(p.sound)
+	b.used.cost += min(p.yetToShow(), b.unmeasured) // Rooms are refused by this too.
+	limit := max(spareFill, share*b.used.of(b.capacity))
 	best = -1
 	for i := range p.loans.lenders {
 		o := &p.loans.lenders[i]
-		hasSpace := count == 0 || fills[o.Cell()] < limit*counts[o.Cell()]
+		hasSpace := b.workers == 0 || fills[o.Cell()] < limit*counts[o.Cell()]
 		if lends(o) && hasSpace && (best < 0 || reportedFill(o) < reportedFill(&p.loans.lenders[best])) {
 			best = i
 		}

@@ -44,9 +44,8 @@ var loadLimits = [...]float64{health.Barely: 1, health.Safely: fullLoad, health.
 // CanCarry also requires the seats.
 func (p capacity) CanCarry(headroom health.Headroom, sound func(*health.Worker) bool) bool {
 	counts := func(w *worker) bool { return w.serving() && sound(w.Worker) }
-	left, _ := p.capacityOf(counts)
-	used, _ := p.burdenOf(counts)
-	return left.seats > 0 && used.seats <= left.seats && used.cost <= loadLimits[headroom]*left.cost
+	b := p.burdenOf(counts)
+	return b.workers > 0 && b.within(loadLimits[headroom])
 }
 
 func (p capacity) Empty() bool { return len(p.rooms) == 0 }
