@@ -73,12 +73,13 @@ func (p *Placer) burdenOf(chosen func(*worker) bool) (b burden) {
 	return b
 }
 
-// usedWithout leaves out what other shards have on some workers.
+// usedWithout leaves out what other shards have on some workers, measured or not.
 func (p *Placer) usedWithout(leftOut func(*worker) bool) (used need, unmeasured float64) {
 	for _, w := range p.workers {
 		used, unmeasured = used.plus(need{w.taken(), w.measured.cost}), unmeasured+w.now.cost-w.measured.cost
 		if leftOut(w) {
-			used = used.minus(w.forOthers())
+			others, theirUnmeasured := w.forOthers()
+			used, unmeasured = used.minus(others), unmeasured-theirUnmeasured
 		}
 	}
 	return used, unmeasured

@@ -25,8 +25,6 @@ const (
 	spreadFill = 0.5
 	// Rooms come back once the cell's own workers have been enough for returnTimeout. By seats, that is under returnSeats.
 	returnTimeout, returnSeats = 30 * time.Second, 0.8
-	// returnLoad is how far other cells' rooms may then raise the load. It is just short of borrowing again.
-	returnLoad = 0.64
 	// A room comes home from a loan that stays if its new worker would be at most homeRatio times as full. From twice, balance would take it back.
 	homeRatio = 1.5
 	// relayTime is how long a returned worker is still watched, since it relays for the last rooms that left it.
@@ -85,37 +83,26 @@ func (p *Placer) keepLoans() {
 	}
 }
 
-// spareLoans returns the borrowed workers that can begin to go back. While another cell has rooms on this one's workers, that
-// may be only one at a time. Its rooms then make space in that cell, which can return one in its turn.
-func (p *Placer) spareLoans() (due []*worker) {
+// spareLoans returns the borrowed workers that can begin to go back. None can while other cells' rooms keep this one's workers too busy.
+func (p *Placer) spareLoans() []*worker {
 	if !p.loans.enough.Holds() {
 		return nil
 	}
-	lasted, limit := p.loans.enough.Lasted(p.now, returnTimeout), targetLoad
-	if lasted {
-		limit = returnLoad
+	lasted := p.loans.enough.Lasted(p.now, returnTimeout)
+	due := func(w *worker) bool { return w.borrowed() && !w.returning && (lasted || !w.hasRooms()) }
+	rest := func(w *worker) bool { return p.sound(w) && !due(w) }
+	if !slices.ContainsFunc(p.workers, due) || !p.wouldCarry(rest, p.burdenOf(rest)) {
+		return nil
 	}
-	for _, w := range p.workers {
-		if w.borrowed() && !w.returning && (lasted || !w.hasRooms()) {
-			due = append(due, w)
-		}
-	}
-	if len(due) == 0 || p.canDoWithout(due, limit) {
-		return due
-	}
-	leastUsed := []*worker{slices.MinFunc(due, func(a, b *worker) int { return cmp.Compare(a.participants, b.participants) })}
-	if p.canDoWithout(leastUsed, limit) {
-		return leastUsed
-	}
-	return nil
+	return slices.DeleteFunc(slices.Clone(p.workers), func(w *worker) bool { return !due(w) })
 }
 
 // bringRoomHome takes one room from a borrowed worker that cannot go back yet. That makes space for its cell to do the same, so crossed loans unwind.
 func (p *Placer) bringRoomHome(from *worker) {
-	if from.leaving > 0 || !from.standbyPace.idle(p.now) || p.yieldsToTakeover(from) {
+	if !from.standbyPace.idle(p.now) || p.yieldsToTakeover(from) {
 		return
 	}
-	rooms := p.settled(from, settleTime, func(*room) bool { return true })
+	rooms := p.settled(from, settleTime, func(r *room) bool { return r.next == nil })
 	if len(rooms) == 0 {
 		return
 	}
@@ -133,11 +120,6 @@ func (p *Placer) bringRoomHome(from *worker) {
 		}
 	}
 	from.standbyPace.spend(p.now, stuckRetry)
-}
-
-func (p *Placer) canDoWithout(loans []*worker, limit float64) bool {
-	rest := func(w *worker) bool { return p.sound(w) && !slices.Contains(loans, w) }
-	return p.wouldCarry(rest, p.burdenOf(rest), limit)
 }
 
 // sound reports whether the shard can count on a worker for more rooms.
@@ -161,24 +143,25 @@ func (p *Placer) lacksWorkers(limit float64) bool {
 func (p *Placer) ownAreEnough() bool {
 	own := func(w *worker) bool { return !w.borrowed() && p.sound(w) }
 	b := p.burdenOf(own)
-	b.used, _ = p.usedWithout(func(w *worker) bool { return w.Cell() != shardlist.EveryCell })
-	return p.wouldCarry(own, b, targetLoad)
+	b.used, b.unmeasured = p.usedWithout(func(w *worker) bool { return w.Cell() != shardlist.EveryCell })
+	return p.wouldCarry(own, b)
 }
 
-// wouldCarry reports whether some workers alone, less their reserve, would stay within a load under their burden.
-func (p *Placer) wouldCarry(chosen func(*worker) bool, b burden, limit float64) bool {
+// wouldCarry reports whether some workers alone, less their reserve, would stay within targetLoad under their burden.
+func (p *Placer) wouldCarry(chosen func(*worker) bool, b burden) bool {
 	alone := reserve{serving: b.capacity}
 	alone.planLoss(p.workers, chosen)
 	capacity := alone.afterLoss()
-	return b.workers >= fewestWorkers && b.used.seats <= returnSeats*capacity.seats && b.used.cost+b.unmeasured <= limit*capacity.cost
+	return b.workers >= fewestWorkers && b.used.seats <= returnSeats*capacity.seats && b.used.cost+b.unmeasured <= targetLoad*capacity.cost
 }
 
 // forOthers is the part of what a worker uses that other shards account for.
-func (w *worker) forOthers() need {
+func (w *worker) forOthers() (used need, unmeasured float64) {
 	if !w.borrowed() && w.elsewhere == 0 {
-		return need{}
+		return need{}, 0
 	}
-	return need{min(float64(w.elsewhere), w.capacity.seats), w.restDemand.measured.cost}
+	rest := &w.restDemand
+	return need{min(float64(w.elsewhere), w.capacity.seats), rest.measured.cost}, rest.now.cost - rest.measured.cost
 }
 
 // borrow adds one worker, and reports false if there is none to be had. One that was being returned comes first.

@@ -199,7 +199,7 @@ func TestCellsThatHaveBorrowedFromEachOtherBothStop(t *testing.T) {
 	for _, c := range []struct {
 		size   int
 		within time.Duration
-	}{{2, 2 * time.Minute}, {3, 2 * time.Minute}, {cellWorkers, 80 * time.Second}} {
+	}{{2, 40 * time.Second}, {3, 40 * time.Second}, {cellWorkers, 40 * time.Second}} {
 		size := c.size
 		f := newLargeFleet(57, 2, func(f *LargeFleet) {
 			f.addCell(1, size, cellGateways)

@@ -16,6 +16,6 @@
 
 **Not a bug.** A new leader once sent all 45 rooms without a standby to one worker. It knew the loads from the heartbeats. That worker had been added lately, so it was probably the emptiest by far. Rooms now have two standbys, so few are placed that way.
 
-**Cost.** Each swap sends the room's people a route, and the new first standby a copy. With two zones there is nothing to swap, and a host's share goes by its workers' seats, whatever its network can pass.
+**Cost.** Each swap sends the room's people a route, and the new first standby a copy. Browsers pair again, and Firefox restarts ICE for that. With two zones there is nothing to swap, and a host's share goes by its workers' seats, whatever its network can pass.
 
 **Test.** `placement.TestNoHostTakesFarMoreThanItsShareOfALostZone`.
