@@ -55,7 +55,9 @@ func Settings(basis *clusterpb.RestoreBasis, backup *logpb.Saved, live Live) Ver
 	same := proto.Equal(live.Saved, &logpb.Saved{Metadata: backup.GetMetadata(), Policy: backup.GetPolicy(), ExpectedSize: backup.GetExpectedSize()})
 	liveIsLater := live.DateUs >= dateUs
 	if !live.Restored {
-		liveIsLater = liveIsLater || isSinceLoss(basis, live.DateUs) || !isDated && isLater(basis, live.DateUs)
+		// A log that has not gone back has had all that the backup has, so whatever differs is later, however slow its commit was.
+		isSound := basis.GetLostUs() == 0 && !basis.GetMissing()
+		liveIsLater = liveIsLater || isSinceLoss(basis, live.DateUs) || !isDated && (isSound || isLater(basis, live.DateUs))
 	}
 	switch {
 	case same && isDated && !liveIsLater:

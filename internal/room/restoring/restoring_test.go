@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -19,6 +20,7 @@ func at(seconds uint32) int64 { return epochs.StartOfEra(seconds).UnixMicro() }
 func TestTheLaterRecordWins(t *testing.T) {
 	backup, other := &logpb.Saved{Metadata: "backup"}, &logpb.Saved{Metadata: "other"}
 	sound, emptied := &clusterpb.RestoreBasis{TakenUs: at(100)}, &clusterpb.RestoreBasis{TakenUs: at(100), LostUs: at(200), Emptied: true}
+	oldDisks := &clusterpb.RestoreBasis{TakenUs: at(100), LostUs: at(200)}
 	slowClock := &clusterpb.RestoreBasis{TakenUs: at(100), LostUs: at(50), Emptied: true}
 	for name, c := range map[string]struct {
 		basis              *clusterpb.RestoreBasis
@@ -26,7 +28,8 @@ func TestTheLaterRecordWins(t *testing.T) {
 		plain, withMissing Verdict
 	}{
 		"the same settings":                  {sound, Live{Saved: backup, DateUs: at(1)}, Same, Same},
-		"older settings":                     {sound, Live{Saved: other, DateUs: at(98)}, Take, Take},
+		"older settings":                     {oldDisks, Live{Saved: other, DateUs: at(98)}, Take, Take},
+		"a slow commit, in a sound shard":    {sound, Live{Saved: other, DateUs: at(98)}, Keep, Take},
 		"settings that had yet to commit":    {sound, Live{Saved: other, DateUs: at(100) - 1}, Keep, Keep},
 		"new settings by a slow clock":       {slowClock, Live{Saved: other, DateUs: at(60)}, Keep, Keep},
 		"an older backup's by a slow clock":  {slowClock, Live{Saved: other, DateUs: at(60), Restored: true}, Take, Take},
@@ -106,5 +109,14 @@ func TestADatedRoomIsComparedByItsOwnDate(t *testing.T) {
 		if got := Settings(basis, backup, c.live); got != c.want {
 			t.Errorf("against %s the verdict is %d", name, got)
 		}
+	}
+}
+
+// The backup is the last release's. After a power cut, a lock that took 5 s to commit looks like one from an old disk.
+func TestAnUndatedBackupUndoesNoSlowCommitAfterAPowerCut(t *testing.T) {
+	knownbug.Expect(t, "the lock is undone")
+	basis := &clusterpb.RestoreBasis{TakenUs: at(100), LostUs: at(200)}
+	if Settings(basis, &logpb.Saved{Metadata: "open"}, Live{Saved: &logpb.Saved{Metadata: "locked"}, DateUs: at(95)}) == Take {
+		t.Error("the lock is undone")
 	}
 }
