@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -226,5 +227,18 @@ func TestAnOlderBackupLosesToALaterOneThatChangedNothing(t *testing.T) {
 	}
 	if got := r.DatedSaved(); !got.Policy.GetLocked() || got.Timeline.SavedUs != lockedUs {
 		t.Errorf("the room has {%v}", got)
+	}
+}
+
+// The last release keeps nothing of a readmission, so the log is just like one that has lost the removal.
+func TestARestoreUndoesNoReadmissionFromBeforeTheUpgrade(t *testing.T) {
+	knownbug.Expect(t, "she is barred again")
+	r := newDatedRoom(version.Previous, nil)
+	removal := r.remove("eve")
+	r.readmit("eve")
+	r.add(r.Raise(Version))
+	r.restoreRemovals(removal)
+	if r.Removal("eve") != nil {
+		t.Error("she is barred again")
 	}
 }

@@ -8,7 +8,8 @@
 
 **Fix.** At version 6 the same function decides, with the dates that this version has. Gateways also send its fields, and stores and owners take them from older gateways. Nothing of version 7 is stored until the upgrade is finished.
 
-The same tester showed that a readmission from version 6 can be undone by a restore after the upgrade. That version records none, so nothing can tell it from a lost removal. The manual says so.
+The same tester showed that a readmission from version 6 can be undone by a restore after the upgrade. That version records none, so nothing can tell it from a lost removal. The manual says so, and `TestARestoreUndoesNoReadmissionFromBeforeTheUpgrade` is marked.
+A log that has lasted since the backup could tell, if it kept when it rose to version 7. We have not built that: it helps only `--missing` within a day of the upgrade, and a log with no removal left goes 30 s after its meeting.
 
 **Test.** `TestABackupIsRestoredAtEachStepOfAnUpgrade` in `cmd/lantern` failed before.
 

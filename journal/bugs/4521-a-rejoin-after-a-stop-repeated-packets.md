@@ -13,3 +13,4 @@ Holding her packets back until the resume has settled would be exact, but would 
 
 **Cost.** One more short session before such a join, which waits for at most a second. She misses what was sent as she closed her connection.
 If the owner has changed meanwhile, or either server is of the last release, only the token's position is known, and she gets copies as before.
+The only two servers that knew more have then crashed, so the choice is between copies and a loss. `TestARejoinIsGivenNothingThatWasSentUnderAnOwnerThatHasCrashed` is marked.

@@ -6,7 +6,7 @@
 
 **Cause,** by the traces. A departure went as soon as SCTP had acknowledged his last packet. libwebrtc does that on its network thread, and hands the packet over later, while the SDK reads its socket on another task.
 
-**Fix.** For the native SDKs, a departure also waits until 500 ms after that acknowledgement. This is a timer, since nothing acknowledges the hand-over, so an SDK that lags for longer can still show the bug.
+**Fix.** For the native SDKs, a departure also waits until 500 ms after that acknowledgement. This is a timer, since nothing acknowledges the hand-over, so an SDK that lags for longer can still show the bug. Any longer timer has the same fault, and `TestANativeSDKThatLagsForASecondGetsALeaversLastPacketFirst` is marked.
 
 **Test.** `TestANativeSDKGetsTimeForALeaversLastPacket`.
 

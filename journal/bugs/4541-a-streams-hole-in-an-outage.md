@@ -11,4 +11,4 @@ If the worker was lost with the recorder, the hole begins where the claim says t
 
 **Tests.** `recording.TestAStreamListsEachTimeThatItWasOut` now has a late report, and `TestAStreamThatIsStoppedBeforeItsRecorderIsMissedHasAHole` the stop.
 
-**Left.** A stream that its server drops is not tried again until the outage is over, since each try is a new part, which the log must grant.
+**Left.** A stream that its server drops is not tried again until the outage is over, since each try is a new part, which the log must grant. A fix would start a new encoder on the running capture, and report that hole later. We have not built it, and `TestAStreamThatItsServerDropsIsTriedAgainInAStoreOutage` is marked.

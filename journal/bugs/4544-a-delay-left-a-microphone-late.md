@@ -11,3 +11,4 @@
 **Test.** `capture.TestSoundGoesBackToItsOwnTimesOnceASlowLinkHasHealed` failed before.
 
 **Left.** The false silence stays. A track's file keeps every frame, and a programme leaves out one in ten until she has caught up.
+Until her next sender report, a lasting delay and a pause with a stopped clock give the very same packets at the same times, and a live programme cannot wait for that. `TestALastingRiseInDelayIsNoPause` is marked.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/gateway/admin"
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -87,6 +88,27 @@ func TestAStreamOutlastsItsServerAndItsRecorderAndKeepsItsKeySecret(t *testing.T
 	defer m.mu.Unlock()
 	if bytes.Contains(m.shown, []byte(streamKey)) {
 		t.Error("a feed, a webhook or an answer has the stream's key")
+	}
+}
+
+// Each try is a new part, which the log must grant.
+func TestAStreamThatItsServerDropsIsTriedAgainInAStoreOutage(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the stream is not back")
+	server, url := newRTMPServer(t)
+	m := newMeeting(t, cluster.Config{Recorders: 1}, nil)
+	m.converse()
+	m.awaitState("active", m.start(&adminpb.StartRecording{Url: url, Height: 360}))
+	await(t, "MediaMTX to offer the stream", func() bool { return server.streams() > 0 })
+	for _, node := range m.cluster.Processes(cluster.Store) {
+		check(t, node.Pause())
+	}
+	server.kill()
+	server.start()
+	before := server.streams()
+	time.Sleep(12 * time.Second)
+	if server.streams() == before {
+		t.Error("the stream is not back after 12 s")
 	}
 }
 

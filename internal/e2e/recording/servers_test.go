@@ -39,7 +39,7 @@ func serve(t testing.TB, program string, args ...string) *server {
 	t.Cleanup(func() {
 		s.kill()
 		if text, _ := os.ReadFile(filepath.Join(s.folder, "log")); t.Failed() {
-			t.Logf("%s printed:\n%s", program, text[max(len(text)-1500, 0):])
+			fmt.Fprintf(t.Output(), "%s printed:\n%s\n", program, text[max(len(text)-1500, 0):])
 		}
 	})
 	return s

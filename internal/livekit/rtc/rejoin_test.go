@@ -3,17 +3,30 @@ package rtc
 import (
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/gateway/delegate"
 	"github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/livekit/access"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // The Rust SDK joins again with the stopping gateway's token, though a successor has sent it packets since.
 func TestARejoinIsGivenNothingThatASuccessorHasSent(t *testing.T) {
+	expectNoCopiesAtRejoin(t, func(sent uint64) uint64 { return sent })
+}
+
+// Only the owner that the successor had knew how far that had come.
+func TestARejoinIsGivenNothingThatWasSentUnderAnOwnerThatHasCrashed(t *testing.T) {
+	knownbug.Expect(t, "she is given all after")
+	expectNoCopiesAtRejoin(t, func(uint64) uint64 { return 0 })
+}
+
+// expectNoCopiesAtRejoin takes what the owner recalls of the position through which she has been sent her packets.
+func expectNoCopiesAtRejoin(t *testing.T, recalled func(sent uint64) uint64) {
 	b := benchOf(t, "node")
 	b.evict()
 	b.pass(3 * time.Second)
@@ -32,7 +45,7 @@ func TestARejoinIsGivenNothingThatASuccessorHasSent(t *testing.T) {
 				fetchedFrom = first.GetResume().GetPosition()
 				room.hears(`feed{events{left{participant:3}}}`)
 			default:
-				room.hears(`recalled{sent_through:%d}`, sent)
+				room.hears(`recalled{sent_through:%d}`, recalled(sent))
 			}
 			return opened, nil
 		}
@@ -45,5 +58,16 @@ func TestARejoinIsGivenNothingThatASuccessorHasSent(t *testing.T) {
 	c.cancel()
 	if fetchedFrom != sent {
 		t.Errorf("she is given all after %d, and has been sent all through %d", fetchedFrom, sent)
+	}
+}
+
+// Nothing acknowledges that the SDK has handed a packet over, so the gateway can only wait for a time.
+func TestANativeSDKThatLagsForASecondGetsALeaversLastPacketFirst(t *testing.T) {
+	knownbug.Expect(t, "while it lags")
+	b := benchOf(t, "node")
+	b.roomSays(`feed{events{actor:1 message{}}}`)
+	b.roomSays(`feed{events{left{participant:1 identity:"bob"}}}`)
+	if story := b.story("bob", time.Second); slices.Contains(story, "DISCONNECTED") {
+		t.Errorf("while it lags, the client hears %q", story)
 	}
 }

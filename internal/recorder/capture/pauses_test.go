@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/client"
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -93,5 +94,25 @@ func TestSoundGoesBackToItsOwnTimesOnceASlowLinkHasHealed(t *testing.T) {
 	}
 	if off := got[frames-1].Sub(captured); off != 0 || !slices.IsSortedFunc(got, time.Time.Compare) {
 		t.Errorf("the last frame is %v late, or the times go back", off)
+	}
+}
+
+// Her frames come at just the times at which they would if she had paused with her clock stopped.
+func TestALastingRiseInDelayIsNoPause(t *testing.T) {
+	knownbug.Expect(t, "the recording has a silence")
+	const frames, length, late = 150, 20 * ms, 800 * ms
+	var got diary
+	d, start, track := newDates(&got), time.Unix(1e9, 0), Track{Track: &signalpb.Track{Id: 7}}
+	for n := range frames {
+		captured := start.Add(time.Duration(n) * length)
+		now := captured
+		if n >= 50 {
+			now = captured.Add(late)
+		}
+		d.frame(track, &client.Frame{Origin: client.Origin{Track: 7}, Captured: captured, Data: []byte{0xf8, 0}}, now)
+		d.tick(map[uint32]Track{7: track}, now)
+	}
+	if silence := got[50].Sub(got[49]) - length; silence > 0 {
+		t.Errorf("the recording has a silence of %v", silence)
 	}
 }
