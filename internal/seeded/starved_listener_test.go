@@ -5,7 +5,6 @@ package seeded
 import (
 	"testing"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/index"
 )
 
@@ -52,8 +51,7 @@ func TestSeldomReportsKeepAListenerInHerRoom(t *testing.T) {
 	reportSeldom(t, func(*Worker) {})
 }
 
-// Bug 4103. A worker empties its socket after each stall, and counts the time between stalls against her.
+// Bug 4103. A worker empties its socket after each stall, and that time must not count against her.
 func TestAStarvedWorkerTimesOutNobodyWhoseReportsItDiscards(t *testing.T) {
-	knownbug.Expect(t, "REASON_TIMED_OUT")
 	reportSeldom(t, func(worker *Worker) { worker.Pause(400 * ms) })
 }

@@ -87,7 +87,8 @@ func (in *inlet) read(l *Loop) (left bool) {
 
 // dropStale empties the socket after a stall, or if its input has waited for too long.
 func (in *inlet) dropStale(l *Loop) {
-	switch emptied := in.emptied.get(); {
+	emptied := in.emptied.get()
+	switch {
 	case in.stall != l.stall:
 		in.stall = l.stall
 		in.socket.DiscardInput() //mutant:stalled-socket
@@ -98,6 +99,9 @@ func (in *inlet) dropStale(l *Loop) {
 		l.plane.meter.discarded.Store(true)
 	default:
 		return
+	}
+	if emptied != 0 {
+		l.plane.meter.deaf.Add(int64(l.now-emptied) / int64(len(l.plane.inlets)))
 	}
 	in.emptied.set(l.now)
 }

@@ -30,6 +30,8 @@ type meter struct {
 	began                              time.Duration
 	// discarded says that a socket's unread input was dropped.
 	discarded atomic.Bool
+	// deaf is all the time whose input was lost. Time in which some of it was counts by that share.
+	deaf atomic.Int64
 	// These are what worked and strayTime were when the window began.
 	workedBefore, strayBefore time.Duration
 	// reported is the traffic that the metrics have.
@@ -98,6 +100,10 @@ func (m *meter) endWindow(p *Plane, now time.Duration) (w window, ended bool) {
 	w.packetCost, w.dropped = m.packetCost, m.discarded.Swap(false) || overflows > 0
 
 	traffic := m.traffic.read()
+	if overflows > 0 {
+		came := overflows + int64(traffic.ReceivedPackets-m.reported.ReceivedPackets)
+		m.deaf.Add(int64(length) * overflows / came)
+	}
 	receiveDrops.Add(float64(overflows))
 	bytesOut.Add(float64(traffic.SentBytes - m.reported.SentBytes))
 	bytesIn.Add(float64(traffic.ReceivedBytes - m.reported.ReceivedBytes))

@@ -94,6 +94,9 @@ func (p *Plane) Load() Load {
 	return Load{int(p.people.Load()), p.pressure(), time.Duration(p.meter.worked.Load()) - stray, stray, p.meter.traffic.read()}
 }
 
+// Deaf returns for how long in all the plane has dropped what clients sent it.
+func (p *Plane) Deaf() time.Duration { return time.Duration(p.meter.deaf.Load()) }
+
 // pressure counts a plane that sheds as full, however much time that has won back.
 func (p *Plane) pressure() float32 {
 	if p.triage.shedding.Load() {

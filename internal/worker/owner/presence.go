@@ -72,6 +72,16 @@ type attendance struct {
 	*ownership
 	journal *journal
 	people  people
+	// checked is the awake clock at the last check, and deaf for how long the worker had by then dropped its input.
+	checked, deaf time.Duration
+}
+
+// unheard returns how much of the time since the last check says nothing of who was there, since the worker dropped what they sent.
+func (a *attendance) unheard() time.Duration {
+	deaf := a.host.Plane.Deaf()
+	unheard := min(deaf-a.deaf, a.awake-a.checked)
+	a.checked, a.deaf = a.awake, deaf
+	return unheard
 }
 
 // check removes those who have been away for too long, and logs who has gone silent or come back.
@@ -79,12 +89,14 @@ type attendance struct {
 func (a *attendance) check(now time.Duration) {
 	var back, silent, away []uint32
 	var absences []*logpb.Absence
+	unheard := a.unheard()
 	for id, p := range a.people {
 		member := a.state.Member(id)
 		if member == nil {
 			continue
 		}
 		absentSince := p.absentSince
+		p.absentSince = min(p.absentSince+unheard, a.awake)
 		p.hear(p.peer.LastHeard(), a.awake)
 		// A break in the log takes the keys of those who were there, and only signalling can tell them so.
 		keyed := member.SealedKeys != nil || member.MediaOnly && p.attachedUntil(now) == 0
