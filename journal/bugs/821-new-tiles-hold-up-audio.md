@@ -1,4 +1,4 @@
-# 821: New tiles hold up audio on a link that has no estimate (open)
+# 821: New tiles hold up audio on a link that has no estimate
 
 **Seen.** A soak plays 19 faults under 591 people with HD, whose links have 4 Mbit/s, 2% loss and a queue of 200 ms. It has no `slow_recovery`, but failed for 79 and then 82 `bystander_hit`.
 
@@ -31,6 +31,6 @@ To keep it short, every link would have to be paced at a few Mbit/s until it is 
 
 Three live keyframes probably fill such a link's queue as well as a cache does.
 
-**Next.** Start a new viewer's tiles on their lowest layer, and measure her link from that burst before the larger layers follow.
+**Fixed** as [bug 4154](4154-a-newcomers-sound-waits-behind-her-tiles.md), by a window that goes on at the link's measured rate, and that live keyframes open too.
 
-**Test.** `TestTilesThatStartFromTheCacheDoNotHoldUpAudio` is marked as expected to fail. Its listener's audio stops for 224 ms.
+**Test.** `TestTilesThatStartFromTheCacheDoNotHoldUpAudio`. Its listener's audio stopped for 224 ms.

@@ -3,7 +3,7 @@
 //
 // A forwarder sends whatever its layers weigh, so most of the time it learns only that the link is
 // fast enough. The estimate therefore changes only on a measurement: what the link delivered while
-// it was overloaded, or during a probe. Until the first overload there is no estimate and no limit.
+// it was overloaded, or during a probe. Until the first overload there is no estimate, and no limit but on the bursts of keyframes.
 //
 // Rates are in bits a second and count [Headers]. Times are offsets on one monotonic scale.
 package bwe
@@ -49,20 +49,21 @@ type Estimator struct {
 	estimate int
 	// granted lags estimate while probes keep passing, so that video rises in one move and does
 	// not buy a keyframe at every step. A paused tile does not wait for that.
-	granted  int
-	history  history
-	newest   progress // the last arrival that feedback has reported
-	detector detector
-	prober   prober
-	rescue   rescue
-	brake    brake
-	cross    crossTraffic
-	bursts   bursts
-	busy     time.Duration // when the link will have delivered all that was sent
-	idle     time.Duration // when it last had
-	repaired time.Duration // when the share for repairs behind a backlog will be whole again
-	spilled  time.Duration // the last feedback that showed loss
-	cut      time.Duration // the last overload
+	granted   int
+	history   history
+	newest    progress // the last arrival that feedback has reported
+	detector  detector
+	prober    prober
+	rescue    rescue
+	brake     brake
+	cross     crossTraffic
+	bursts    bursts
+	allowance allowance
+	busy      time.Duration // when the link will have delivered all that was sent
+	idle      time.Duration // when it last had
+	repaired  time.Duration // when the share for repairs behind a backlog will be whole again
+	spilled   time.Duration // the last feedback that showed loss
+	cut       time.Duration // the last overload
 }
 
 // Start adopts an earlier estimate, such as a predecessor's. 0 stands for none.
@@ -106,6 +107,7 @@ func (e *Estimator) Sent(sequence uint16, size int, audio bool, now time.Duratio
 	e.history.add(sequence, size, audio, now)
 	e.prober.sent(now)
 	e.bursts.sent(size, now)
+	e.allowance.sent(size, now)
 	rate := e.pace(now)
 	if rate == 0 {
 		return
@@ -145,8 +147,12 @@ func (e *Estimator) Ready(now time.Duration) bool {
 	if e.Probing(now) {
 		return e.Pad(now)
 	}
-	return e.busy <= now+paceBurst && e.bursts.ready(now)
+	allowed := e.estimate > 0 || e.allowance.ready(now)
+	return e.busy <= now+paceBurst && e.bursts.ready(now) && allowed
 }
+
+// ExpectBurst says that a keyframe begins. For a moment Ready then bounds the queue of a link that has no estimate too.
+func (e *Estimator) ExpectBurst(now time.Duration) { e.allowance.until = now + burstLength }
 
 // AdmitRepair is Ready for a retransmission, which goes ahead of video that waits. A few pass
 // even behind a backlog, since one that is refused freezes a tile for another round trip.
@@ -243,6 +249,7 @@ func (e *Estimator) Feedback(p feedback.Packet, now time.Duration) bool {
 		at := progress{sent, status.At, e.history.totals}
 		before := cmp.Or(e.newest, at)
 		e.newest = at
+		e.allowance.observe(at)
 		if e.cross.observe(before, at) {
 			e.Start(max(e.estimate, e.cross.measured, doubtfulEstimate))
 			e.busy = min(e.busy, now)
@@ -269,6 +276,12 @@ func (e *Estimator) Feedback(p feedback.Packet, now time.Duration) bool {
 	}
 	if e.history.lost > lost+1 {
 		e.spilled = now
+	}
+	if alarm.rate > 0 && e.estimate == 0 && e.allowance.absorbs(alarm.rate, now) {
+		alarm = surge{}
+	}
+	if e.estimate == 0 && e.allowance.overloaded(now) {
+		e.Start(e.allowance.shown / 100 * measuredPercent)
 	}
 	// A probe or a keyframe that fills a link of about the known rate is no news.
 	if alarm.rate > 0 && (e.estimate == 0 || alarm.rate < e.estimate/100*fallPercent) {

@@ -12,6 +12,8 @@ const (
 	maxPadding = 64
 	// maxReleases packets a tick is 240 Mbit/s. It ends the pacer's turn even if they are all dropped at no cost.
 	maxReleases = 256
+	// A viewer who has given no feedback on this many packets is not going to.
+	maxUnreported = 256
 )
 
 // pacer holds video back to the rate of a member's link, and sends the padding that probes for more.
@@ -46,8 +48,22 @@ func (pc *pacer) service(now time.Duration) {
 	}
 }
 
+// expectBurst keeps a camera's keyframe, and what follows it from the cache, from filling the viewer's queue.
+// After a handoff her pictures come first, since what her link had shown the last owner is not known here.
+func (s *slot) expectBurst(now time.Duration) {
+	m := s.member
+	measurable := m.transport.TransportSequenceExtension != 0 && (m.downlink.Reported() > 0 || m.quality.Sent < maxUnreported)
+	handedOff := m.inherited && now-m.takenOver() < resumeSpan
+	if measurable && !handedOff && !s.track.screen() {
+		m.downlink.ExpectBurst(now)
+	}
+}
+
 // hold reports whether the slot must wait before it sends p.
 func (pc *pacer) hold(s *slot, p *Packet, now time.Duration) bool {
+	if p.info.Key && p.info.Start {
+		s.expectBurst(now)
+	}
 	if pc.next == s || !pc.held && pc.member.downlink.Ready(now) {
 		pc.next = nil
 		return false
