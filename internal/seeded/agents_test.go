@@ -109,8 +109,9 @@ func TestAJobHasOneBotAtATime(t *testing.T) {
 		d.w.Run(time.Minute + time.Second)
 		expect(t, "offers after an outage", len(d.look("notes", agents.ForRoom)), 0)
 
-		d.move((*Worker).Kill) // The bot dies with the owner.
+		d.move((*Worker).Kill) // The bot dies with the owner, and its gateway says so to the next.
 		host.resume()
+		first.resume().vouch(true)
 		d.w.Run(time.Second)
 		expect(t, "the bots while none can take over", d.bots(), "[bot1]")
 		expect(t, "a take of the first attempt, which comes late", d.take(stale, 2), false)
@@ -136,6 +137,23 @@ func TestABotOutlastsAFrozenGatewayButNotItsOwnSilence(t *testing.T) {
 		d.launch("notes", 2)
 		d.w.Run(owner.GatewayLossTimeout + 2*time.Second)
 		expect(t, "offers once its gateway has been frozen for long", len(d.look("notes", agents.ForRoom)), 1)
+	})
+}
+
+// Its gateway has frozen with the room's worker, and so opens no session at the next.
+func TestABotOutlastsAGatewayThatFreezesWithItsWorker(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.host()
+		d.dispatch(dispatchOf("notes"))
+		bot := d.launch("notes", 1)
+		d.move((*Worker).Kill)
+		d.w.Run(owner.GatewayLossTimeout - 3*time.Second)
+		expect(t, "offers while no gateway speaks for it", len(d.look("notes", agents.ForRoom)), 0)
+		bot.resume().live(5 * time.Second)
+		expect(t, "offers once it has resumed", len(d.look("notes", agents.ForRoom)), 0)
+		d.move((*Worker).Kill)
+		d.w.Run(owner.GatewayLossTimeout)
+		expect(t, "offers if it never does", len(d.look("notes", agents.ForRoom)), 1)
 	})
 }
 

@@ -105,7 +105,9 @@ func (b *bots) silent(job *logpb.Job) bool {
 		return false
 	}
 	p := b.people[b.state.Agents().Bot(job).GetParticipant().GetId()]
-	gatewayInDoubt := p != nil && len(p.sessions) > 0 && !signs.unanswered //mutant:frozen-gateway
+	// A gateway that had frozen before the room came here has opened no session.
+	hasNotHungUp := p != nil && (len(p.sessions) > 0 || p.detachedAt == 0)
+	gatewayInDoubt := hasNotHungUp && !signs.unanswered //mutant:frozen-gateway
 	return !gatewayInDoubt || b.awake-signs.heard > GatewayLossTimeout
 }
 
