@@ -356,7 +356,7 @@ func (a *Association) Sent(r Receipt) bool {
 }
 
 // Pending returns about how many bytes the client has yet to acknowledge.
-func (a *Association) Pending() int { return a.out.bytes }
+func (a *Association) Pending() int { return a.sending().bytes }
 
 // Established reports whether the client has completed SCTP's handshake.
 func (a *Association) Established() bool { return a.established }

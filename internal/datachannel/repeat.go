@@ -26,15 +26,17 @@ type repeater struct {
 	sender
 	first Place
 	end   uint32
+	// has is the highest cumulative TSN that the client has reported. It may be beyond the queue, by what the predecessor has sent.
+	has uint32
 }
 
 // ExpectRepeats holds the leap back until the client has all from one place up to another. Each reliable message in between
 // must be given to [Association.Repeat]. It reports false if that is too late, or the summary is older than those messages allow.
 func (a *Association) ExpectRepeats(first, end Place) bool {
-	if !a.leaping || after(end.TSN, a.out.acked+1) {
+	if !a.leaping || after(end.TSN, a.out.acked+1) || end.TSN-first.TSN > 2*lead {
 		return false
 	}
-	a.repeats = &repeater{sender: newSender(first.TSN - 1), first: first, end: end.TSN}
+	a.repeats = &repeater{sender: newSender(first.TSN - 1), first: first, end: end.TSN, has: first.TSN - 2}
 	// The client answers the FORWARD TSN for this with a SACK, which may show that it lacks nothing.
 	a.repeats.add(&chunk{}, abandoned)
 	return true
@@ -49,20 +51,27 @@ func (a *Association) Repeat(at Place, message []byte) {
 		a.repeats.add(&chunk{}, abandoned)
 	}
 	a.repeats.addMessage(at, protocolBinary, 0, message)
+	a.repeats.dropWhatItHas(a.repeats.started)
 }
 
 // Leaping reports that the client has yet to follow this process from a summary.
 func (a *Association) Leaping() bool { return a.leaping }
 
-// takeSack reports whether the client has all. It may be beyond the queue, by what the predecessor has sent.
+// takeSack reports whether the client has all.
 func (r *repeater) takeSack(now time.Time, sack []byte) (done bool) {
-	if len(sack) >= gapsAt && !after(r.end-1, be.Uint32(sack)) {
-		return true
+	if len(sack) >= gapsAt && after(be.Uint32(sack), r.has) {
+		r.has = be.Uint32(sack)
 	}
-	if beyond := r.sender.takeSack(now, sack) != nil; beyond && len(r.queue) > 0 {
-		r.advance(now, len(r.queue), false)
+	if beyond := r.sender.takeSack(now, sack) != nil; beyond {
+		r.dropWhatItHas(now)
 	}
-	return false
+	return !after(r.end-1, r.has)
+}
+
+func (r *repeater) dropWhatItHas(now time.Time) {
+	if count := min(int(int32(r.has-r.acked)), len(r.queue)); count > 0 {
+		r.advance(now, count, false)
+	}
 }
 
 // skipped lists the SSN before the first, in case the client lacks the message that opened the channel.

@@ -41,4 +41,4 @@ With 30% loss for 300 ms before each of 7 crashes, the Go SDK then missed 2 of 2
 That copy could be lost too. A successor now [finishes sending those packets](2660-a-skip-releases-a-later-packet.md), and the owner keeps no datagrams. The test is `TestTheGoSDKGetsAPacketThatTheNetworkLostBeforeACrash`.
 
 If the worker crashed too, she also missed all that others sent between the room's takeover and her resume. An owner that has had no other session of hers cannot have fed those to a gateway, so she now gets them (`TestTheGoSDKGetsWhatANewOwnerHasLoggedBeforeHerResume`).
-What had committed before the takeover and had not reached her is still lost. The marked test is `TestTheGoSDKGetsAPacketThatTheNetworkLostBeforeAWholeMachineFailed`.
+What had committed before the takeover and had not reached her is repeated too, unless she has been sent lossy packets: see [bug 4522](4522-packets-come-twice-if-the-worker-crashes-too.md).

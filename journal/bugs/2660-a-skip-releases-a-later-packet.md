@@ -48,7 +48,7 @@ Our first run with real clients dropped datagrams as they left, and Firefox's co
 
 **Tests.** `TestACrashDuringARetransmissionCostsUsrsctpNoPacket` was marked, and its owner now recalls her last datagram. The seeded test also plays usrsctp and the Go SDK, and `datachannel.TestAClientGetsEachMessageOnceThroughLossAndCrashes` plays pion. Each fails without the repeats.
 
-**Left.** If the owner crashes with the gateway, only her token's description remains, which may be 10 s old. That is [bug 4522](4522-packets-come-twice-if-the-worker-crashes-too.md).
+**Left.** If the owner crashes with the gateway, only her token's description remains, which is too old once she is sent lossy packets. That is [bug 4522](4522-packets-come-twice-if-the-worker-crashes-too.md).
 
 ## 2661: a planned stop made a joiner join again
 

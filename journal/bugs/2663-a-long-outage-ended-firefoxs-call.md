@@ -27,5 +27,5 @@ But a socket can have broken unnoticed, and a message can have been held up sinc
 
 **Cost.** A number that is never sent holds her later packets up for one more round trip.
 
-**Left.** A gap is still given up once 1 MiB or 4,096 packets wait behind it. Her repeats come behind those in one stream, so to stop reading would block them too. It is also given up 10 s after a resume whose ICE restart has yet to end.
+**Left.** A gap is still given up once 1 MiB or 4,096 packets wait behind it. Her repeats come behind those in one stream, so to stop reading would block them too. It is also given up 10 s after a resume whose ICE restart has yet to end, since her socket then answers.
 `TestAPacketThatIsHeldBackAheadOfAFileIsNotLost` is expected to fail.

@@ -32,6 +32,8 @@ The tap used to pass any packet that held a route on any lower SSRC. It now pass
 | The seeded simulation | If the store has been down, the log lacks the higher SSRC, and the client has no session |
 | `lantern sim` | If the slot moved within a second of an outage, and the successor had not attached the client |
 
+The model that checked this noted two ways in which it is still wider than the bug. Offers that go on after she has resumed stay excused, since they are dated by the first. And the seeded simulation asks only for an offer's form if a zombie reaches the higher SSRC afterwards.
+
 With no excuse at all, one case of the seeded tests fails: the outage of 150 s in `TestACrashAtTheEndOfAnOutageNeedsNoGateway`.
 The slot's media can also go on a left SSRC for a round trip, after a resume that was out of date. No checker excuses that.
 

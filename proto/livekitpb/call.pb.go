@@ -67,6 +67,8 @@ type Call struct {
 	Flight  *Flight              `protobuf:"bytes,960,opt,name=flight,proto3" json:"flight,omitempty"`
 	// If this is not 0, each of the updates has only the values that no later one replaces, and they stand for so many.
 	FoldedUpdates uint32 `protobuf:"varint,961,opt,name=folded_updates,json=foldedUpdates,proto3" json:"folded_updates,omitempty"`
+	// If this is not 0, her gateway has yet to leap, and sends no packet beyond this position before a newer token.
+	SentThrough   uint64 `protobuf:"varint,962,opt,name=sent_through,json=sentThrough,proto3" json:"sent_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +264,13 @@ func (x *Call) GetFoldedUpdates() uint32 {
 	return 0
 }
 
+func (x *Call) GetSentThrough() uint64 {
+	if x != nil {
+		return x.SentThrough
+	}
+	return 0
+}
+
 // Flight says which TSNs and SSNs the packets have that a client has yet to acknowledge. Their contents are in her feed.
 type Flight struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -273,7 +282,9 @@ type Flight struct {
 	// In turns, a count of packets that follow each other directly, and a count of other TSNs.
 	Runs []uint32 `protobuf:"varint,5,rep,packed,name=runs,proto3" json:"runs,omitempty"`
 	// The sum of the packets' CRC-32Cs. A successor that encodes one differently cannot repeat them.
-	Checksum      uint32 `protobuf:"fixed32,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Checksum uint32 `protobuf:"fixed32,6,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// Only in a token: all later packets follow directly, until she has read a token without this. With no runs, the first of them begins here.
+	Unbroken      bool `protobuf:"varint,7,opt,name=unbroken,proto3" json:"unbroken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +359,13 @@ func (x *Flight) GetChecksum() uint32 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *Flight) GetUnbroken() bool {
+	if x != nil {
+		return x.Unbroken
+	}
+	return false
 }
 
 // ChannelState goes to the room's owner with each datagram for a client, and a successor recalls the last.
@@ -1284,7 +1302,7 @@ var File_livekitpb_call_proto protoreflect.FileDescriptor
 
 const file_livekitpb_call_proto_rawDesc = "" +
 	"\n" +
-	"\x14livekitpb/call.proto\x12\x0flantern.livekit\x1a\x13livekitpb/rtc.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xd8\b\n" +
+	"\x14livekitpb/call.proto\x12\x0flantern.livekit\x1a\x13livekitpb/rtc.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xfc\b\n" +
 	"\x04Call\x12A\n" +
 	"\vconnections\x18\x01 \x03(\v2\x1f.lantern.livekit.PeerConnectionR\vconnections\x12\x1c\n" +
 	"\tcommitted\x18\x03 \x01(\rR\tcommitted\x12@\n" +
@@ -1313,17 +1331,19 @@ const file_livekitpb_call_proto_rawDesc = "" +
 	"\x04told\x18\x15 \x01(\v2\x15.lantern.livekit.ToldR\x04told\x12<\n" +
 	"\acarried\x18\x16 \x03(\v2\".lantern.livekit.Association.ChunkR\acarried\x120\n" +
 	"\x06flight\x18\xc0\a \x01(\v2\x17.lantern.livekit.FlightR\x06flight\x12&\n" +
-	"\x0efolded_updates\x18\xc1\a \x01(\rR\rfoldedUpdates\x1a9\n" +
+	"\x0efolded_updates\x18\xc1\a \x01(\rR\rfoldedUpdates\x12\"\n" +
+	"\fsent_through\x18\xc2\a \x01(\x04R\vsentThrough\x1a9\n" +
 	"\vOrdersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\x02\x10\x03\"\x8a\x01\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\x02\x10\x03\"\xa6\x01\n" +
 	"\x06Flight\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03tsn\x18\x02 \x01(\aR\x03tsn\x12\x16\n" +
 	"\x06stream\x18\x03 \x01(\rR\x06stream\x12\x10\n" +
 	"\x03ssn\x18\x04 \x01(\rR\x03ssn\x12\x12\n" +
 	"\x04runs\x18\x05 \x03(\rR\x04runs\x12\x1a\n" +
-	"\bchecksum\x18\x06 \x01(\aR\bchecksum\"y\n" +
+	"\bchecksum\x18\x06 \x01(\aR\bchecksum\x12\x1a\n" +
+	"\bunbroken\x18\a \x01(\bR\bunbroken\"y\n" +
 	"\fChannelState\x12/\n" +
 	"\x06flight\x18\x01 \x01(\v2\x17.lantern.livekit.FlightR\x06flight\x12'\n" +
 	"\facknowledged\x18\x02 \x01(\aH\x00R\facknowledged\x88\x01\x01B\x0f\n" +

@@ -139,7 +139,7 @@ func (c *call) catchUp() (next time.Time) {
 	c.awaitSuccessor()
 	c.deliveries.settle()
 	if c.ending == nil {
-		c.unsaved = c.unsaved || c.up.channels.Outgrown() || c.down.channels.Outgrown()
+		c.unsaved = c.unsaved || c.up.channels.Outgrown() || c.down.channels.Outgrown() || c.deliveries.canPromiseAnew()
 		c.followRenewal()
 		c.news.flush()
 		c.negotiator.catchUp()

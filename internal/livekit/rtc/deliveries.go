@@ -42,8 +42,9 @@ type deliveries struct {
 	held      []*packet
 	heldBytes int
 	// flight has the places of the sent ones, and of the first held ones if a crashed gateway had sent those.
-	flight flight
-	// lossy has the lossy packets that wait for the client to know their senders, and lossyBytes their size.
+	flight     flight
+	withdrawal withdrawal
+	// lossy has the lossy packets that wait for the client to know their senders or to read a token, and lossyBytes their size.
 	lossy      []*packet
 	lossyBytes int
 	// Nothing is sent while the gateway is withholding it for a successor, or while a resume may yet become a rejoin.
@@ -110,7 +111,7 @@ func (ds *deliveries) addLossy(m *signalpb.LossyMessage) {
 	encoded := ds.encode(ds.sender(m.GetFrom()), &signalpb.AppMessage{Topic: m.GetTopic(), Data: m.GetData()}, 0)
 	switch sender := ds.roster.Participant(m.GetFrom()).GetId(); {
 	case encoded == nil:
-	case ds.news.knows(sender):
+	case ds.news.knows(sender) && ds.maySendLossy():
 		ds.sendLossy(encoded)
 	case ds.socket != nil && ds.lossyBytes < lossyBacklog && !ds.news.withheld[sender]:
 		ds.lossy, ds.lossyBytes = append(ds.lossy, &packet{sender: sender, encoded: encoded}), ds.lossyBytes+len(encoded)
@@ -125,7 +126,7 @@ func (ds *deliveries) sendLossy(encoded []byte) {
 
 // flushLossy drops the packets of somebody who has left while they waited.
 func (ds *deliveries) flushLossy() {
-	for len(ds.lossy) > 0 && ds.news.introduce(ds.lossy[0].sender) {
+	for len(ds.lossy) > 0 && ds.maySendLossy() && ds.news.introduce(ds.lossy[0].sender) {
 		p := ds.lossy[0]
 		ds.lossy[0], ds.lossy, ds.lossyBytes = nil, ds.lossy[1:], ds.lossyBytes-len(p.encoded)
 		if ds.roster.Participant(p.sender) != nil {
@@ -136,6 +137,9 @@ func (ds *deliveries) flushLossy() {
 
 // settle forgets the packets that the client has acknowledged.
 func (ds *deliveries) settle() {
+	for ds.flight.owed > 0 && !ds.to.channels.Leaping() { // It has lacked none of those.
+		ds.repeat()
+	}
 	maps.DeleteFunc(ds.handingOver, func(_ uint32, until time.Time) bool { return !ds.now.Before(until) })
 	for len(ds.sent) > 0 && (ds.sent[0].position <= ds.handedAcked || ds.to.channels.Delivered(ds.sent[0].receipt)) {
 		ds.had, ds.delivered = max(ds.had, ds.sent[0].position), ds.now
@@ -173,14 +177,12 @@ func (ds *deliveries) flush() time.Time {
 		case !ds.news.introduce(p.sender), ds.holdsBack(), renewing:
 			return time.Time{}
 		case ds.flight.owed > 0:
-			ds.sent = append(ds.sent, parcel{p, ds.repeat()})
+			ds.repeat()
 		case ds.awaitsSync():
 			return ds.waits
 		case !ds.send(p):
 			return time.Time{}
 		}
-		ds.heldBytes -= len(p.encoded)
-		ds.held[0], ds.held = nil, ds.held[1:]
 	}
 	return time.Time{}
 }
@@ -194,8 +196,15 @@ func (ds *deliveries) send(p *packet) bool {
 		}
 	}
 	ds.flight.add(place(p, at))
-	ds.sent, ds.inheriting = append(ds.sent, parcel{p, ds.to.channels.Receipt()}), false
+	ds.markSent(ds.to.channels.Receipt())
+	ds.inheriting = false
 	return true
+}
+
+// markSent takes the receipt of the first held packet.
+func (ds *deliveries) markSent(receipt datachannel.Receipt) {
+	ds.sent, ds.heldBytes = append(ds.sent, parcel{ds.held[0], receipt}), ds.heldBytes-len(ds.held[0].encoded)
+	ds.held[0], ds.held = nil, ds.held[1:]
 }
 
 func (ds *deliveries) awaitsSync() bool { return ds.now.Before(ds.waits) }

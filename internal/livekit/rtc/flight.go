@@ -72,64 +72,65 @@ func (f *flight) describe() *livekitpb.Flight {
 }
 
 // flightOf finds the places of the first of some packets. It returns none unless those are just the ones that have been described.
-func flightOf(d *livekitpb.Flight, packets []*packet) flight {
-	if len(packets) == 0 || packets[0].position != d.GetFirst() {
+// If the description is unbroken, it also places those that follow, through some position.
+func flightOf(d *livekitpb.Flight, packets []*packet, through uint64) flight {
+	if len(packets) == 0 || d == nil || d.Runs != nil && packets[0].position != d.First {
 		return flight{}
 	}
 	var f flight
 	at, checksum := datachannel.Place{TSN: d.Tsn, Stream: d.Stream, SSN: d.Ssn}, uint32(0)
+	takeNext := func() {
+		next := place(packets[0], at)
+		f.add(next)
+		packets, at, checksum = packets[1:], next.end, checksum+next.checksum
+	}
 	for i, count := range d.Runs {
 		if i%2 == 1 {
 			at.TSN += count
 			continue
 		}
-		for _, p := range packets[len(f.packets):min(len(f.packets)+int(count), len(packets))] {
-			next := place(p, at)
-			f.add(next)
-			at, checksum = next.end, checksum+p.checksum
+		for range min(int(count), len(packets)) {
+			takeNext()
 		}
 	}
 	if checksum != d.Checksum {
 		return flight{}
 	}
+	for d.Unbroken && len(packets) > 0 && packets[0].position <= through {
+		takeNext()
+	}
 	return f
 }
 
-// inherit takes a predecessor's descriptions of its flight, and goes by the first that fits the packets which the feed has brought.
-func (ds *deliveries) inherit(descriptions ...*livekitpb.Flight) {
-	ds.settle()
-	for _, d := range descriptions {
-		if f := flightOf(d, ds.sentPackets()); f.packets != nil {
-			ds.flight = f
-			return
-		}
-		if f := flightOf(d, ds.held); f.packets != nil && ds.to.channels.ExpectRepeats(f.packets[0].at, f.packets[len(f.packets)-1].end) {
-			ds.flight, ds.flight.owed = f, len(f.packets)
-			return
-		}
+// inherit takes a predecessor's description of its flight, and reports whether that fits the packets which the feed has brought. Through is as for flightOf.
+func (ds *deliveries) inherit(d *livekitpb.Flight, through uint64) bool {
+	if f := flightOf(d, ds.sentPackets(), 0); f.packets != nil {
+		ds.flight = f
+		return true
 	}
+	f := flightOf(d, ds.held, through)
+	if f.packets == nil || !ds.to.channels.ExpectRepeats(f.packets[0].at, f.packets[len(f.packets)-1].end) {
+		return false
+	}
+	ds.flight, ds.flight.owed = f, len(f.packets)
+	return true
 }
 
-// repeat gives SCTP the next packet that a crashed gateway had on its way.
-func (ds *deliveries) repeat() datachannel.Receipt {
+// repeat gives SCTP the first held packet, which a crashed gateway had on its way.
+func (ds *deliveries) repeat() {
 	p := ds.flight.nextOwed()
 	at := p.at
 	for _, message := range p.messages() {
 		ds.to.channels.Repeat(at, message)
 		at = at.After(message)
 	}
-	return p.end.Receipt()
+	ds.markSent(p.end.Receipt())
 }
 
-// handedThrough returns the position after which a gateway that is handed the call must send the packets itself.
-// No repeats are handed over, and once the client has leapt she lacks none.
+// handedThrough returns the position after which a gateway that is handed the call must send the packets itself. No repeats are handed over.
 func (ds *deliveries) handedThrough() uint64 {
-	switch placed := ds.flight.packets; {
-	case len(placed) == 0:
-		return ds.unsent()
-	case ds.to.channels.Leaping():
+	if ds.to.channels.Leaping() && len(ds.flight.packets) > 0 {
 		return ds.acknowledged()
-	default:
-		return max(ds.unsent(), placed[len(placed)-1].position)
 	}
+	return ds.unsent()
 }

@@ -80,7 +80,7 @@ func TestAFlightsDescriptionStaysSmallBetweenLossyPackets(t *testing.T) {
 			b.roomSays(`lossy{from:1}`)
 		}
 		described := b.deliveries.flight.describe()
-		if got := len(flightOf(described, b.deliveries.sentPackets()).packets); got != 400 || len(described.Runs) > maxRuns {
+		if got := len(flightOf(described, b.deliveries.sentPackets(), 0).packets); got != 400 || len(described.Runs) > maxRuns {
 			t.Errorf("%d runs describe %d packets", len(described.Runs), got)
 		}
 	})

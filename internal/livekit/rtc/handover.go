@@ -65,13 +65,16 @@ func (c *call) describe(whole bool) *livekitpb.Call {
 		Committed: c.messages.outbox.decided, Restart: c.messages.order.restart, Serial: c.publications.serial,
 		Offers: n.offers, AutoSubscribe: c.hello.GetSettings().GetAutoSubscribe(), Orders: c.subscriptions.orders,
 		Position: c.position, Choices: c.subscriptions.choices(whole), ReservedSections: c.subscriptions.reserved,
-		Carried: c.messages.carried(), Flight: c.deliveries.flight.describe(),
+		Carried: c.messages.carried(), Flight: c.deliveries.describeFlight(whole),
 	}
 	state.Updates, state.FoldedUpdates = c.profile.describe(whole)
 	for _, conn := range c.connections() {
 		state.Connections = append(state.Connections, conn.describe(whole))
 	}
 	state.Delivered = c.deliveries.acknowledged()
+	if c.down.channels.Leaping() {
+		state.SentThrough = c.deliveries.had
+	}
 	state.Connections[0].Resume.Position = min(state.Delivered, c.messages.notesFrom()) //mutant:notes-position
 	if whole {
 		state.Restricted, state.Audience = c.publications.restricted, c.publications.audience
@@ -121,6 +124,7 @@ func (c *call) handOver(encoded []byte) {
 	if asker == 0 || !c.movable() {
 		return
 	}
+	c.deliveries.settle()
 	state := c.describe(true)
 	answer := &livekitpb.Handover{Asker: asker, Call: state, Updates: state.Updates}
 	for _, conn := range c.connections() {

@@ -9,9 +9,11 @@ import (
 )
 
 // The owner that knew the packet's TSN has crashed with her gateway.
-func TestTheGoSDKGetsAPacketThatTheNetworkLostBeforeAWholeMachineFailed(t *testing.T) {
+func TestTheGoSDKGetsAPacketThatWasLostAmongLossyOnesAsAWholeMachineFailed(t *testing.T) {
 	knownbug.Expect(t, `the client has "x"`)
 	b := benchOf(t, "go")
+	b.roomSays(`lossy{from:1}`)
+	b.pass(100 * time.Millisecond)
 	b.save()
 	claims := b.lastToken()
 	b.getsFromBob("x")
@@ -42,9 +44,11 @@ func TestAPacketThatIsHeldBackAheadOfAFileIsNotLost(t *testing.T) {
 }
 
 // The owner that knew her position has crashed with her gateway, and her SDK has forgotten its numbers in the outage.
-func TestNoPacketComesTwiceAfterAWholeMachineFailsInALongOutage(t *testing.T) {
+func TestNoPacketAmongLossyOnesComesTwiceAfterAWholeMachineFailsInALongOutage(t *testing.T) {
 	knownbug.Expect(t, `the client has "xx"`)
 	b := benchOf(t, "js")
+	b.roomSays(`lossy{from:1}`)
+	b.pass(100 * time.Millisecond)
 	b.save()
 	claims := b.lastToken()
 	b.getsFromBob("x")

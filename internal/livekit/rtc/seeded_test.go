@@ -175,6 +175,14 @@ func TestPacketsArriveOnceAndInOrderAtTheGoSDKThroughSeededFaults(t *testing.T) 
 	playSeeds(t, func(w *world) { w.client.releases, w.hello.Client = true, &livekitpb.Hello_Client{Sdk: goSDK} })
 }
 
+// Every crash takes the owner too, and she is sent no lossy packets.
+func TestPacketsArriveOnceAndInOrderAtTheGoSDKThroughSeededFailuresOfWholeMachines(t *testing.T) {
+	playSeeds(t, func(w *world) {
+		w.forgetful, w.client.releases, w.hello.Client = true, true, &livekitpb.Hello_Client{Sdk: goSDK}
+		w.save()
+	})
+}
+
 func playSeeds(t *testing.T, prepare func(*world)) {
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

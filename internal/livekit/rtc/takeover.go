@@ -185,11 +185,19 @@ func (t *takeover) receiver() *signalpb.Recalled { return t.sessions[len(t.sessi
 // resumeDeliveries follows the past events, whose packets are then held. It decides which of those the client may have had.
 func (t *takeover) resumeDeliveries(past []*signalpb.Event) {
 	ds, has := t.call.deliveries, t.receiver()
-	ds.inherit(channelStateOf(has).Flight, t.state.Flight)
+	fed, promised := fedThrough(t.sessions[0].has, past), uint64(0)
+	if ownerKnows := has.GetSentThrough() != 0; !ownerKnows {
+		promised = min(fed, encodedAlike(past, &ds.roster, ds.self.GetId()))
+	}
+	ds.settle()
+	if !ds.inherit(channelStateOf(has).Flight, 0) {
+		ds.inherit(t.state.Flight, promised)
+	}
 	switch {
 	case t.handover != nil:
+		ds.skipThrough(t.state.SentThrough)
 	case t.hello.GetClient().GetSdk() == goSDK: // It neither says what it has had, nor drops a copy. So it gets what has never been sent.
-		ds.skipThrough(cmp.Or(has.GetSentThrough(), fedThrough(t.sessions[0].has, past)))
+		ds.skipThrough(cmp.Or(has.GetSentThrough(), t.state.SentThrough, fed))
 	default:
 		ds.inheriting, ds.waits = true, ds.now.Add(syncWait)
 		if time.Duration(has.GetSentAgeMs())*time.Millisecond >= numberMemory {

@@ -1,0 +1,90 @@
+package rtc
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/room/roster"
+	"github.com/lanternwork/lantern/proto/livekitpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// If the room's owner crashes with her gateway, only her token says where her packets lay, and that may be 10 s old. But until a call sends
+// a lossy packet, each reliable one follows the last directly, and a successor can work out the places of all. Her tokens promise that, so
+// the first lossy packet waits until she has read one that does not. No checksum covers those later packets: a release
+// that encodes packets differently must use another field for the promise.
+
+// withdrawal is how far a call has come with taking that promise back.
+type withdrawal struct {
+	// promised says that her last token has it.
+	promised    bool
+	begun, read bool
+	// asked is the socket on which a token without the promise is awaited to be read.
+	asked *socket
+}
+
+// describeFlight returns what a description of the call has.
+func (ds *deliveries) describeFlight(whole bool) *livekitpb.Flight {
+	d := ds.flight.describe()
+	if whole {
+		return d
+	}
+	ds.withdrawal.promised = ds.isUnbroken()
+	if !ds.withdrawal.promised {
+		return d
+	}
+	if d == nil {
+		next := ds.to.channels.Next(reliableLabel)
+		return &livekitpb.Flight{Tsn: next.TSN, Stream: next.Stream, Ssn: next.SSN, Unbroken: true}
+	}
+	d = proto.CloneOf(d)
+	d.Unbroken = true
+	return d
+}
+
+// canPromiseAnew reports that a new token would have the promise, and that her last has not.
+func (ds *deliveries) canPromiseAnew() bool { return !ds.withdrawal.promised && ds.isUnbroken() }
+
+// isUnbroken reports that SCTP will next be given just the packets that a successor would find in the feed, behind those of the flight.
+func (ds *deliveries) isUnbroken() bool {
+	// Another SDK may resume with a token whose promise has long been withdrawn.
+	if !ds.hello.showsNewestToken() || ds.withdrawal.begun {
+		return false
+	}
+	maySkip := ds.inheriting || ds.to.channels.Leaping()
+	beforeTheFeed := len(ds.held) > 0 && ds.held[0].position <= ds.floor
+	placed, next := ds.flight.packets, ds.to.channels.Next(reliableLabel)
+	adjoins := len(placed) == 0 || placed[len(placed)-1].end == next && placed[0].at.Stream == next.Stream
+	return !maySkip && !beforeTheFeed && len(placed) == len(ds.sent) && adjoins
+}
+
+// maySendLossy reports that no token of hers has the promise. Otherwise it sees to that.
+func (ds *deliveries) maySendLossy() bool {
+	w := &ds.withdrawal
+	if w.read || !ds.hello.showsNewestToken() {
+		return true
+	}
+	w.begun = true
+	if w.asked != ds.socket {
+		w.asked = ds.socket
+		ds.save()
+		ds.whenRead(func() { w.read = true })
+	}
+	return false
+}
+
+// encodedAlike returns the position through which some events' packets are sure to be encoded as they were when they happened.
+// That takes a sender who has been listed ever since.
+func encodedAlike(events []*signalpb.Event, now *roster.Roster, self uint32) (through uint64) {
+	joinedAt := map[uint32]uint64{}
+	for _, event := range events {
+		joinedAt[event.GetJoined().GetId()] = event.Position
+	}
+	for _, event := range events {
+		fromAnother := event.GetMessage() != nil && event.Actor != 0 && event.Actor != self
+		if fromAnother && (now.Participant(event.Actor) == nil || joinedAt[event.Actor] > event.Position) {
+			break
+		}
+		through = event.Position
+	}
+	return through
+}

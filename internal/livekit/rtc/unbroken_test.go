@@ -1,0 +1,66 @@
+package rtc
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// The owner that knew the packet's TSN has crashed with her gateway.
+func TestTheGoSDKGetsAPacketThatTheNetworkLostBeforeAWholeMachineFailed(t *testing.T) {
+	b := benchOf(t, "go")
+	b.save()
+	claims := b.lastToken()
+	b.getsFromBob("x")
+	b.client.deaf = true
+	b.getsFromBob("y")
+	b.client.deaf, b.lastData = false, nil
+	b.crashesAfter(claims, []string{"x", "y"}, 0).pass(2 * time.Second)
+	if got := b.client.payloads(); got != "xy" {
+		t.Errorf("the client has %q", got)
+	}
+}
+
+// The owner that knew her position has crashed with her gateway, and her SDK has forgotten its numbers in the outage.
+func TestNoPacketComesTwiceAfterAWholeMachineFailsInALongOutage(t *testing.T) {
+	b := benchOf(t, "js")
+	b.save()
+	claims := b.lastToken()
+	b.getsFromBob("x")
+	b.lastData = nil
+	next := b.crashesAfter(claims, []string{"x"}, 0)
+	next.clientSays(`sync{}`)
+	next.pass(5 * time.Second)
+	if got := b.client.payloads(); got != "x" {
+		t.Errorf("the client has %q", got)
+	}
+}
+
+func TestALossyPacketWaitsUntilSheHasReadATokenThatAllowsForIt(t *testing.T) {
+	b, lossy := benchOf(t, "js"), 0
+	b.client.lossy, b.socket.fake().stalled = func() { lossy++ }, true
+	b.roomSays(`lossy{from:1}`)
+	b.pass(time.Second)
+	early := lossy
+	b.socket.fake().stalled = false
+	b.pass(time.Second)
+	flight := testServer.summaryIn(&hello{claims: b.lastToken()}).GetFlight()
+	if early != 0 || lossy != 1 || flight.GetUnbroken() {
+		t.Errorf("she had %d lossy packets before her token, and %d after it. That has %v", early, lossy, flight)
+	}
+}
+
+// Its sender's name is in a packet, and may decide how many TSNs that takes.
+func TestNoPlaceIsWorkedOutBeyondAPacketWhoseSenderIsNotListedAsHeWas(t *testing.T) {
+	const first = `events{position:1 actor:1 message{}} events{position:2 message{}}`
+	for rest, want := range map[string]uint64{
+		`events{position:3 actor:3 message{}}`:                                      3,
+		`events{position:3 actor:7 message{}} events{position:4 actor:1 message{}}`: 2,
+		`events{position:3 joined{id:1}}`:                                           0,
+	} {
+		if got := encodedAlike(parse(&signalpb.Feed{}, first+rest).Events, &newBench(t).roster, 3); got != want {
+			t.Errorf("with {%s} that is done through %d", rest, got)
+		}
+	}
+}
