@@ -94,7 +94,7 @@ func (c *channel) Reach(number uint64, participant uint32, lost bool) {
 // rooms are served side by side, and a large room's news holds up no other room.
 func (c *channel) hear(m *clusterpb.FromWorker) {
 	if m.GetDelivery() != nil {
-		deliveries.Add(float64(len(m.GetSessions())))
+		deliveries.Add(float64(session.Recipients(m)))
 	}
 	const numberSize = 8
 	c.mu.Lock()
@@ -105,7 +105,7 @@ func (c *channel) hear(m *clusterpb.FromWorker) {
 	case full:
 		c.room.do(c.emptyInbox)
 	case !first:
-	case m.GetWelcomes() != nil || len(m.GetSessions()) >= longFanOut:
+	case m.GetWelcomes() != nil || session.Recipients(m) >= longFanOut:
 		c.room.turns.delegate(0, func() { c.room.run(c.emptyInbox) })
 	default:
 		c.room.post(c.emptyInbox)

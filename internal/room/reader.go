@@ -1,6 +1,7 @@
 package room
 
 import (
+	"math"
 	"slices"
 
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -55,6 +56,17 @@ func (r *Reader) mayReadAt(position uint64) bool {
 	before, _ := slices.BinarySearch(r.readChanges, position)
 	changedSince := (len(r.readChanges)-before)%2 == 1
 	return position > r.readsFrom && MayRead(r.Grants) != changedSince
+}
+
+// SteadyThrough returns the last position at which the reader is sure to see what it sees at this one, if its grants stay.
+func (r *Reader) SteadyThrough(position uint64) uint64 {
+	through := uint64(math.MaxUint64)
+	for _, turn := range append([]uint64{r.JoinedAt, r.readsFrom}, r.readChanges...) {
+		if turn >= position {
+			through = min(through, turn)
+		}
+	}
+	return through
 }
 
 // Grant takes a change of the participant's grants.

@@ -26,6 +26,9 @@ type desk struct {
 	carried int
 	// rosters has the updates of the gateway's copies.
 	rosters []*clusterpb.RosterUpdate
+	// If subscription is set, the gateway keeps lists of recipients under that number.
+	subscription uint64
+	lists        [4][]uint64
 }
 
 // deskSession keeps what a worker has said on one session.
@@ -100,7 +103,7 @@ func (d *desk) send(claim *logpb.Claim, m *clusterpb.ToWorker) *deskSession {
 		sw.serve(far)
 		listen(near, func(m *clusterpb.FromWorker) {
 			d.carried += proto.Size(m)
-			for _, id := range m.Sessions {
+			for _, id := range d.recipients(m) {
 				d.sessions[id-1].handle(m)
 			}
 			for _, item := range m.GetWelcomes().GetItems() {
@@ -114,9 +117,21 @@ func (d *desk) send(claim *logpb.Claim, m *clusterpb.ToWorker) *deskSession {
 		})
 	}
 	s := &deskSession{d: d, id: uint64(len(d.sessions) + 1), link: d.links[sw]}
-	d.sessions, m.Session = append(d.sessions, s), s.id
+	d.sessions, m.Session, m.Subscription = append(d.sessions, s), s.id, d.subscription
 	s.link.Send(m)
 	return s
+}
+
+func (d *desk) recipients(m *clusterpb.FromWorker) []uint64 {
+	switch delivery := m.GetDelivery(); {
+	case delivery.GetSubscription() == 0:
+		return m.Sessions
+	case delivery.Subscription != d.subscription:
+		return nil
+	case len(m.Sessions) > 0:
+		d.lists[delivery.List] = m.Sessions
+	}
+	return d.lists[m.GetDelivery().List]
 }
 
 func (s *deskSession) handle(m *clusterpb.FromWorker) {
@@ -256,7 +271,7 @@ func (d *desk) resumeAll(earlier []*deskSession) (next []*deskSession) {
 		d.sessions, next = append(d.sessions, n), append(next, n)
 		resumes.Items = append(resumes.Items, &clusterpb.Resumption{Session: n.id, Secret: s.secret, Participant: s.attached.Participant, Position: s.position})
 	}
-	link.Send(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Resumes{Resumes: resumes}})
+	link.Send(&clusterpb.ToWorker{Subscription: d.subscription, Kind: &clusterpb.ToWorker_Resumes{Resumes: resumes}})
 	return next
 }
 

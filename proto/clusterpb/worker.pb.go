@@ -49,8 +49,10 @@ type ToWorker struct {
 	// With a join, a request or a command: the gateway has no reason to think that the
 	// room's shard is down. A worker that has lately lost the store then holds it.
 	StoreAvailable bool `protobuf:"varint,15,opt,name=store_available,json=storeAvailable,proto3" json:"store_available,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With an Attach or a Resumes: the number of the gateway's subscription, as in Attach, if that keeps a Delivery's lists.
+	Subscription  uint64 `protobuf:"varint,930,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ToWorker) Reset() {
@@ -212,6 +214,13 @@ func (x *ToWorker) GetStoreAvailable() bool {
 	return false
 }
 
+func (x *ToWorker) GetSubscription() uint64 {
+	if x != nil {
+		return x.Subscription
+	}
+	return 0
+}
+
 type isToWorker_Kind interface {
 	isToWorker_Kind()
 }
@@ -296,7 +305,7 @@ func (*ToWorker_Dtls) isToWorker_Kind() {}
 
 type FromWorker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Whom this is for, all in one room. Welcomes and roster updates name nobody here.
+	// Whom this is for, all in one room. Welcomes, roster updates and some deliveries name nobody here.
 	// A message of no kind is a keepalive, sent every 100 ms until the gateway asks for one.
 	Sessions []uint64 `protobuf:"varint,1,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
 	// Types that are valid to be assigned to Kind:
@@ -1953,7 +1962,12 @@ type Delivery struct {
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// Empty if this position is not meant for them either. That keeps an idle
 	// participant's resume position within the history.
-	Event         []byte `protobuf:"bytes,2,opt,name=event,proto3" json:"event,omitempty"`
+	Event []byte `protobuf:"bytes,2,opt,name=event,proto3" json:"event,omitempty"`
+	// If this is set, the recipients are one of the subscription's four lists, and listed is their number.
+	// A message that has sessions replaces that list. One that has none is for those that the list was last given.
+	Subscription  uint64 `protobuf:"varint,931,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	List          uint32 `protobuf:"varint,932,opt,name=list,proto3" json:"list,omitempty"`
+	Listed        uint32 `protobuf:"varint,933,opt,name=listed,proto3" json:"listed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2000,6 +2014,27 @@ func (x *Delivery) GetEvent() []byte {
 		return x.Event
 	}
 	return nil
+}
+
+func (x *Delivery) GetSubscription() uint64 {
+	if x != nil {
+		return x.Subscription
+	}
+	return 0
+}
+
+func (x *Delivery) GetList() uint32 {
+	if x != nil {
+		return x.List
+	}
+	return 0
+}
+
+func (x *Delivery) GetListed() uint32 {
+	if x != nil {
+		return x.Listed
+	}
+	return 0
 }
 
 // Command is a change from the admin API. It has every grant.
@@ -2437,7 +2472,7 @@ var File_clusterpb_worker_proto protoreflect.FileDescriptor
 
 const file_clusterpb_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x16clusterpb/worker.proto\x12\x0flantern.cluster\x1a\x17adminpb/recording.proto\x1a\x15clusterpb/agent.proto\x1a\x17clusterpb/handoff.proto\x1a\x17clusterpb/restore.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xc4\x05\n" +
+	"\x16clusterpb/worker.proto\x12\x0flantern.cluster\x1a\x17adminpb/recording.proto\x1a\x15clusterpb/agent.proto\x1a\x17clusterpb/handoff.proto\x1a\x17clusterpb/restore.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xe9\x05\n" +
 	"\bToWorker\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x121\n" +
 	"\x06attach\x18\x02 \x01(\v2\x17.lantern.cluster.AttachH\x00R\x06attach\x121\n" +
@@ -2453,7 +2488,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\fread_through\x18( \x01(\x04H\x00R\vreadThrough\x12:\n" +
 	"\tevictions\x18Z \x01(\v2\x1a.lantern.cluster.EvictionsH\x00R\tevictions\x12,\n" +
 	"\x04dtls\x18\xaa\x01 \x01(\v2\x15.lantern.cluster.DtlsH\x00R\x04dtls\x12'\n" +
-	"\x0fstore_available\x18\x0f \x01(\bR\x0estoreAvailableB\x06\n" +
+	"\x0fstore_available\x18\x0f \x01(\bR\x0estoreAvailable\x12#\n" +
+	"\fsubscription\x18\xa2\a \x01(\x04R\fsubscriptionB\x06\n" +
 	"\x04kind\"\xe4\a\n" +
 	"\n" +
 	"FromWorker\x12\x1a\n" +
@@ -2599,10 +2635,13 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"unassigned\x18\x02 \x01(\bR\n" +
 	"unassigned\"\x1d\n" +
 	"\tKeepalive\x12\x10\n" +
-	"\x03ask\x18\x01 \x01(\bR\x03ask\"<\n" +
+	"\x03ask\x18\x01 \x01(\bR\x03ask\"\x8f\x01\n" +
 	"\bDelivery\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
-	"\x05event\x18\x02 \x01(\fR\x05event\"\x9f\b\n" +
+	"\x05event\x18\x02 \x01(\fR\x05event\x12#\n" +
+	"\fsubscription\x18\xa3\a \x01(\x04R\fsubscription\x12\x13\n" +
+	"\x04list\x18\xa4\a \x01(\rR\x04list\x12\x17\n" +
+	"\x06listed\x18\xa5\a \x01(\rR\x06listed\"\x9f\b\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +

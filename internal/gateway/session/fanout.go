@@ -17,8 +17,6 @@ import (
 // fanOut is what a room keeps to hand its events out.
 type fanOut struct {
 	log feed.Log
-	// recent has the recipients of the last event for a crowd. The next mostly lists the same, which spares looking them up.
-	recent []*Session
 	// unaccounted has the sessions that have been given positions in the present call.
 	unaccounted []*Session
 }
@@ -45,14 +43,13 @@ func (r *Room) deliver(now time.Time, m *clusterpb.FromWorker, d *clusterpb.Deli
 		selected = feed.Single(d.GetEvent())
 	}
 	lingers := hasEvent && r.linger(now, m, event.GetJoined() != nil)
-	var few [crowd]*Session
-	for _, s := range r.lookUp(m.GetSessions(), few[:]) {
-		if s == nil || position <= s.position {
-			continue
+	give := func(s *Session) {
+		if position <= s.position {
+			return
 		}
 		s.extendFeed(position, selected)
 		if !hasEvent { // A mere count is not worth a packet, and leaves with the next.
-			continue
+			return
 		}
 		s.lastEvent, s.notices.asking = position, false
 		if lingers && event.GetActor() != s.participant {
@@ -61,22 +58,55 @@ func (r *Room) deliver(now time.Time, m *clusterpb.FromWorker, d *clusterpb.Deli
 			s.flushSoon()
 		}
 	}
+	if d.GetSubscription() == 0 {
+		for s := range r.recipients(m) {
+			give(s)
+		}
+	}
+	for _, to := range r.listed(now, m, d) {
+		if to.session.number == to.number {
+			give(to.session)
+		}
+	}
 }
 
-// lookUp returns the session of each number, or nil for one that is over. It uses the buffer if that is long enough.
-func (r *Room) lookUp(numbers []uint64, buffer []*Session) []*Session {
-	if len(numbers) > len(buffer) {
-		if len(numbers) > len(r.fanOut.recent) {
-			r.fanOut.recent = make([]*Session, len(numbers))
-		}
-		buffer = r.fanOut.recent
+// recipientList is one that a worker has a subscription keep. Given counts its sessions, with those that were over by then.
+type recipientList struct {
+	members []recipient
+	given   int
+}
+
+// recipient is a session in a list. It has left that once its number is another.
+type recipient struct {
+	session *Session
+	number  uint64
+}
+
+// listed returns the members of the list that a delivery names, if any, and first gives that the message's sessions.
+// To pass over a delivery would leave a silent hole in feeds. So if the list is not the worker's, the sessions attach again.
+func (r *Room) listed(now time.Time, m *clusterpb.FromWorker, d *clusterpb.Delivery) []recipient {
+	sub := r.subscription(d.GetSubscription())
+	if sub == nil {
+		return nil
 	}
-	for i, number := range numbers {
-		if buffer[i] == nil || buffer[i].number != number {
-			buffer[i] = r.numbered[number]
+	list := &sub.lists[int(d.GetList())%len(sub.lists)]
+	if len(m.GetSessions()) > 0 {
+		clear(list.members)
+		list.members, list.given = list.members[:0], len(m.GetSessions())
+		for s := range r.recipients(m) {
+			list.members = append(list.members, recipient{s, s.number})
 		}
 	}
-	return buffer[:len(numbers)]
+	if list.given == int(d.GetListed()) {
+		return list.members
+	}
+	for _, s := range r.all() {
+		if s.subscription == sub {
+			s.tellDetached()
+			s.lose(now)
+		}
+	}
+	return nil
 }
 
 func (s *Session) extendFeed(position uint64, selected feed.Selection) {

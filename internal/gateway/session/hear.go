@@ -50,8 +50,15 @@ func Numbers(m *clusterpb.FromWorker) iter.Seq[uint64] {
 		}
 		if update := m.GetRoster(); update != nil {
 			yield(update.GetSubscription())
+		} else if number := m.GetDelivery().GetSubscription(); number != 0 {
+			yield(number)
 		}
 	}
+}
+
+// Recipients returns the number of sessions that a worker's message is for.
+func Recipients(m *clusterpb.FromWorker) int {
+	return max(len(m.GetSessions()), int(m.GetDelivery().GetListed()))
 }
 
 // Hear takes a worker's messages, and ignores the sessions in them that are over. In
@@ -73,10 +80,8 @@ func (r *Room) hear(now time.Time, m *clusterpb.FromWorker) {
 	case *clusterpb.FromWorker_Welcomes:
 		r.welcome(now, kind.Welcomes)
 	case *clusterpb.FromWorker_Roster:
-		for _, sub := range r.subscriptions {
-			if sub.ID() == kind.Roster.GetSubscription() {
-				sub.roster.apply(kind.Roster)
-			}
+		if sub := r.subscription(kind.Roster.GetSubscription()); sub != nil {
+			sub.roster.apply(kind.Roster)
 		}
 	case *clusterpb.FromWorker_Detach:
 		for s := range r.recipients(m) {
@@ -100,7 +105,7 @@ func (r *Room) recipients(m *clusterpb.FromWorker) iter.Seq[*Session] {
 	}
 }
 
-func audienceOf(m *clusterpb.FromWorker) int { return max(int(m.GetAudience()), len(m.GetSessions())) }
+func audienceOf(m *clusterpb.FromWorker) int { return max(int(m.GetAudience()), Recipients(m)) }
 
 // linger reports whether a message is for a crowd, and if so sees that a flush will follow.
 func (r *Room) linger(now time.Time, m *clusterpb.FromWorker, idleNews bool) bool {

@@ -18,8 +18,19 @@ type subscription struct {
 	epoch    uint64
 	sessions int
 	roster   roster
+	lists    [4]recipientList
 	// resumes holds the attaches that wait for the end of the present call, to leave together.
 	resumes []*clusterpb.Resumption
+}
+
+// subscription returns nil for one that is over.
+func (r *Room) subscription(number uint64) *subscription {
+	for _, sub := range r.subscriptions {
+		if sub.ID() == number {
+			return sub
+		}
+	}
+	return nil
 }
 
 // subscribe returns nil if the link to the claim's owner is down.
@@ -42,7 +53,6 @@ func (r *Room) unsubscribe(s *Session) {
 	sub := s.subscription
 	sub.Forget(s.number)
 	delete(r.numbered, s.number)
-	r.fanOut.recent = nil
 	s.subscription, s.number = nil, 0
 	sub.sessions--
 	r.dropIfUnused(sub)
@@ -80,7 +90,7 @@ func (r *Room) attach(now time.Time, s *Session, claim *logpb.Claim, store Store
 	}
 	join := s.join(now, store)
 	join.Room, join.Epoch, join.Subscription = r.name, sub.epoch, sub.ID()
-	sub.Send(&clusterpb.ToWorker{Session: s.number, Kind: &clusterpb.ToWorker_Attach{Attach: join}, StoreAvailable: store.Expected})
+	sub.Send(&clusterpb.ToWorker{Session: s.number, Kind: &clusterpb.ToWorker_Attach{Attach: join}, StoreAvailable: store.Expected, Subscription: sub.ID()})
 	s.admission.Retry = true
 }
 
@@ -89,7 +99,7 @@ func (r *Room) sendResumes() {
 	for _, sub := range r.subscriptions {
 		for batch := range slices.Chunk(sub.resumes, maxResumes) {
 			m := resumeMessage(r.name, sub.epoch, batch)
-			m.StoreAvailable = r.host.Store().Expected
+			m.StoreAvailable, m.Subscription = r.host.Store().Expected, sub.ID()
 			sub.Send(m)
 		}
 		sub.resumes = nil

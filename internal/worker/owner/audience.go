@@ -43,9 +43,9 @@ type audience struct {
 type subscription struct {
 	gateway *Gateway
 	// live sessions get each event as it commits. The others are behind, and in a sweep.
-	live []*Session
-	// listeners has the numbers of those of them that see an event for everybody, and then a message. Each is empty until it is needed.
-	listeners [2][]uint64
+	live      []*Session
+	listeners listeners
+	lists     sentLists
 	sweeps    [2]sweep
 	// rosterCopy names the gateway's copy of the roster, which has been sent all changes through rosterVersion.
 	rosterCopy    uint64
@@ -88,6 +88,7 @@ func (a *audience) bind(s *Session, p *person) {
 		a.hangUp(p.sessions[0], &signalpb.Error{Code: signalpb.Error_CODE_RESUME, Message: "the participant has newer connections"})
 	}
 	s.person, s.subscription, p.sessions = p, a.subscriptionOf(s.gateway), append(p.sessions, s)
+	s.subscription.lists.keepAt(s.listKeeper)
 	if p.grants().GetFullFeed() {
 		a.fullFeed = append(a.fullFeed, s)
 	}
@@ -221,12 +222,7 @@ func (a *audience) deliver(position uint64) {
 		a.deliverToAll(position, r, m)
 		return
 	}
-	to := slices.Clip(a.fullFeed)
-	for _, id := range append(slices.Compact([]uint32{r.Actor, r.Other}), r.Also...) {
-		if p := a.people[id]; p != nil && !p.grants().GetFullFeed() {
-			to = append(to, p.sessions...)
-		}
-	}
+	to := a.named(r.Audience)
 	// This event may itself fill a link, and must not then be sent a second time from the log.
 	for _, s := range to {
 		a.heedLink(s.subscription, position-1)
@@ -243,4 +239,15 @@ func (a *audience) deliver(position uint64) {
 			s.send(m)
 		}
 	}
+}
+
+// named returns the sessions that may see an event which is not for everybody. The caller must not change them.
+func (a *audience) named(event room.Audience) []*Session {
+	to := slices.Clip(a.fullFeed)
+	for _, id := range append(slices.Compact([]uint32{event.Actor, event.Other}), event.Also...) {
+		if p := a.people[id]; p != nil && !p.grants().GetFullFeed() {
+			to = append(to, p.sessions...)
+		}
+	}
+	return to
 }

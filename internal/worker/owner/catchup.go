@@ -23,7 +23,8 @@ const (
 	// A sweep's step sends about sweepFanOut bytes to its clients together. To each it sends
 	// at least minSweepStep, which at a step every busyTickInterval outruns the room's budget.
 	sweepFanOut, minSweepStep, maxSweepStep = 20 << 20, 32 << 10, 128 << 10
-	// maxSweepChecks bounds a room's step over records that are for few of its clients.
+	// maxSweepChecks bounds a room's step over records that are for few of its clients. It counts the readers
+	// that are asked, and the records.
 	maxSweepChecks = 1 << 18
 )
 
@@ -171,20 +172,14 @@ func (a *audience) advance(sub *subscription, w *sweep) (caughtUp []*Session) {
 		return nil
 	}
 	w.position = slices.MinFunc(w.riders, func(a, b *Session) int { return cmp.Compare(a.position, b.position) }).position
+	step := sweepStep{audience: a, sub: sub, riders: w.riders}
 	bytes, checks := min(max(sweepFanOut/len(w.riders), minSweepStep), maxSweepStep), maxSweepChecks/len(a.subscriptions)
-	var to []*Session
-	for ; bytes > 0 && checks > 0 && w.position < a.journal.Committed(); checks -= len(w.riders) {
-		w.position, to = w.position+1, to[:0]
-		r := a.journal.At(w.position)
-		for _, s := range w.riders {
-			if !s.unbound() && s.position < w.position {
-				s.position = w.position
-				if r.SeenBy(&s.person.reader, w.position) {
-					to = append(to, s)
-				}
-			}
-		}
-		bytes -= a.sendEvent(w.position, to)
+	for step.sent < bytes && step.checks < checks && w.position < a.journal.Committed() {
+		w.position++
+		step.send(w.position)
+	}
+	for _, s := range w.riders {
+		s.position = max(s.position, w.position)
 	}
 	if w.position < a.journal.Committed() {
 		return nil
@@ -196,6 +191,59 @@ func (a *audience) advance(sub *subscription, w *sweep) (caughtUp []*Session) {
 	sub.setLive(append(sub.live, caughtUp...))
 	sendToAll(caughtUp, delivery(w.position, nil), 0)
 	return caughtUp
+}
+
+// sweepStep sends a sweep's riders some events in a row. Their positions stay as they were before it.
+type sweepStep struct {
+	*audience
+	sub       *subscription
+	riders    []*Session
+	listeners listeners
+	// riding has the riders, once it is needed.
+	riding map[*Session]bool
+	// sent is in bytes, and checks counts the work of finding recipients.
+	sent, checks int
+}
+
+func (w *sweepStep) send(position uint64) {
+	w.checks++
+	r := w.journal.At(position)
+	if !r.Shown {
+		return
+	}
+	if r.Everybody && !w.widens(r.Audience, position) {
+		numbers, asked := w.listeners.of(w.riders, r.Message, position)
+		w.checks += asked
+		if len(numbers) == 0 {
+			return
+		}
+		if event := w.journal.Event(position); event != nil {
+			w.sendToList(w.sub, numbers, delivery(position, event), 0)
+			w.sent += len(event)
+			return
+		}
+	}
+	candidates := w.riders
+	if !r.Everybody {
+		candidates = w.named(r.Audience)
+	}
+	w.checks += len(candidates)
+	to := slices.DeleteFunc(seers(candidates, r, position), func(s *Session) bool { return !w.rides(s) })
+	size := w.sendEvent(position, to)
+	if lostFeeds := size == 0 && len(to) > 0; lostFeeds {
+		w.listeners.forget()
+	}
+	w.sent += size
+}
+
+func (w *sweepStep) rides(s *Session) bool {
+	if w.riding == nil {
+		w.riding = make(map[*Session]bool, len(w.riders))
+		for _, rider := range w.riders {
+			w.riding[rider] = true
+		}
+	}
+	return w.riding[s]
 }
 
 // sendLast sends somebody who is out the end of its feed, and reports whether it has. Over most

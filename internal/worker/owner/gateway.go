@@ -37,7 +37,7 @@ func (g *Gateway) Receive(m *clusterpb.ToWorker) (opened []*Session) {
 	switch kind := m.Kind.(type) {
 	case *clusterpb.ToWorker_Attach:
 		a := kind.Attach
-		s := &Session{id: m.Session, room: a.Room, epoch: a.Epoch, storeHint: m.StoreAvailable}
+		s := &Session{id: m.Session, room: a.Room, epoch: a.Epoch, storeHint: m.StoreAvailable, listKeeper: m.Subscription}
 		a.Admission = cmp.Or(a.Admission, a.Expired)
 		if a.Admission != nil {
 			s.join = a
@@ -48,7 +48,7 @@ func (g *Gateway) Receive(m *clusterpb.ToWorker) (opened []*Session) {
 	case *clusterpb.ToWorker_Resumes:
 		sessions := make([]*Session, len(kind.Resumes.Items))
 		for i, item := range kind.Resumes.Items {
-			sessions[i] = &Session{id: item.Session, room: kind.Resumes.Room, epoch: kind.Resumes.Epoch, resume: item, batched: true}
+			sessions[i] = &Session{id: item.Session, room: kind.Resumes.Room, epoch: kind.Resumes.Epoch, resume: item, batched: true, listKeeper: m.Subscription}
 		}
 		return g.open(sessions...)
 	case *clusterpb.ToWorker_Command:

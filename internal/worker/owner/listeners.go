@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"math"
 	"slices"
 
 	"github.com/lanternwork/lantern/internal/room"
@@ -8,46 +9,62 @@ import (
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
-// To ask 3,000 readers whether they see an event takes a hundred times as long as to decide it. The answers
-// change only with the live sessions and with their grants, so each subscription keeps the lists.
+// listeners remembers which of some sessions see an event for everybody, and which see a message for everybody.
+// To ask 3,000 readers takes a hundred times as long as to decide the event, and their answers seldom change.
+// It must be emptied when the sessions or their grants change. Its zero value is empty.
+type listeners [2]struct {
+	numbers []uint64
+	// through is the last position for which the numbers hold.
+	through uint64
+}
+
+// of returns the numbers of the sessions that lack an event for everybody, and see it without being named in it. The caller must not
+// change them. Positions must not fall. It also returns how many sessions it had to ask.
+func (l *listeners) of(sessions []*Session, message bool, position uint64) (numbers []uint64, asked int) {
+	list := &l[0]
+	if message {
+		list = &l[1]
+	}
+	if position <= list.through {
+		return list.numbers, 0
+	}
+	list.numbers, list.through = list.numbers[:0], math.MaxUint64
+	for _, s := range sessions {
+		switch {
+		case s.unbound():
+			continue
+		case s.position >= position:
+			list.through = min(list.through, s.position)
+		case s.person.reader.Sees(room.Audience{Everybody: true, Message: message}, position):
+			list.numbers = append(list.numbers, s.id)
+		}
+		list.through = min(list.through, s.person.reader.SteadyThrough(position))
+	}
+	return list.numbers, len(sessions)
+}
+
+func (l *listeners) forget() { l[0].through, l[1].through = 0, 0 }
 
 func (sub *subscription) setLive(live []*Session) {
 	sub.live = live
-	sub.forgetListeners()
-}
-
-func (sub *subscription) forgetListeners() {
-	for i := range sub.listeners {
-		sub.listeners[i] = sub.listeners[i][:0]
-	}
+	sub.listeners.forget()
 }
 
 // forgetListeners follows a change of somebody's grants.
 func (a *audience) forgetListeners() {
 	for _, sub := range a.subscriptions {
-		sub.forgetListeners()
+		sub.listeners.forget()
 	}
 }
 
-// listenersOf returns the numbers of the live sessions that see an event for everybody which names none of them. The caller must not change them.
-func (sub *subscription) listenersOf(message bool, position uint64) []uint64 {
-	list := &sub.listeners[0]
-	if message {
-		list = &sub.listeners[1]
-	}
-	if len(*list) == 0 {
-		*list = sub.appendSeers(*list, room.Audience{Everybody: true, Message: message}, position)
-	}
-	return *list
-}
-
-func (sub *subscription) appendSeers(numbers []uint64, event room.Audience, position uint64) []uint64 {
-	for _, s := range sub.live {
-		if s.person.reader.Sees(event, position) {
-			numbers = append(numbers, s.id)
+// seers returns those of some sessions that lack an event and see it.
+func seers(sessions []*Session, r *replica.Record, position uint64) (to []*Session) {
+	for _, s := range sessions {
+		if !s.unbound() && s.position < position && r.SeenBy(&s.person.reader, position) {
+			to = append(to, s)
 		}
 	}
-	return numbers
+	return to
 }
 
 // widens reports whether an event for everybody names somebody who would not see it otherwise.
@@ -65,16 +82,15 @@ func (a *audience) deliverToAll(position uint64, r *replica.Record, m *clusterpb
 	widens, actor := a.widens(r.Audience, position), a.people[r.Actor]
 	for _, sub := range a.subscriptions {
 		a.heedLink(sub, position-1) //mutant:full-link
-		m.Sessions = sub.listenersOf(r.Message, position)
-		if widens {
-			m.Sessions = sub.appendSeers(nil, r.Audience, position)
-		}
 		wait := a.crowdWait()
 		if actor != nil && slices.ContainsFunc(actor.sessions, func(s *Session) bool { return s.subscription == sub && !s.behind }) {
 			wait = 0
 		}
-		if len(m.Sessions) > 0 {
-			sub.gateway.conn.SendFor(a.name, m, wait)
+		if widens {
+			sendToAll(seers(sub.live, r, position), m, wait)
+			continue
 		}
+		numbers, _ := sub.listeners.of(sub.live, r.Message, position)
+		a.sendToList(sub, numbers, m, wait)
 	}
 }

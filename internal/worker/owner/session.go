@@ -21,6 +21,8 @@ type Session struct {
 	ended   atomic.Bool
 	// storeHint says that the gateway found the store available when it opened the session.
 	storeHint bool
+	// listKeeper is the number of the gateway's subscription, if that keeps lists of recipients.
+	listKeeper uint64
 	// batched says that it came in a Resumes, and is answered in a Welcomes.
 	batched bool
 	// WorkerFull says that the worker had no room for a newcomer when this join came.
