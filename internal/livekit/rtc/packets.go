@@ -2,9 +2,6 @@ package rtc
 
 import (
 	"hash/crc32"
-	"runtime"
-	"sync"
-	"weak"
 
 	"github.com/lanternwork/lantern/internal/livekit/model"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -35,8 +32,7 @@ func (p *packet) messages() [][]byte {
 // packets lets a gateway's calls share one packet for each message, as they share its event.
 // A file would otherwise take its size again for each listener.
 type packets struct {
-	// known has a knownPacket for each packetKey, for as long as some call may yet take its event.
-	known sync.Map
+	memo[packetKey, signalpb.Event, *packet]
 }
 
 type packetKey struct {
@@ -46,20 +42,10 @@ type packetKey struct {
 	listed *signalpb.Participant
 }
 
-type knownPacket struct {
-	// event tells this message from one that had its position in a history which the store has lost.
-	event  weak.Pointer[signalpb.Event]
-	packet *packet
-}
-
-// share returns the packet that another call has built of the same event and sender, or else builds it.
+// share returns the packet that another call has built of the very same event, or else builds it.
+// A position is not enough, since another event may have had it in a history that the store has lost.
 func (all *packets) share(meeting model.Meeting, event *signalpb.Event, listed *signalpb.Participant, build func() *packet) *packet {
-	key := packetKey{meeting, event.GetPosition(), listed}
-	if value, found := all.known.Load(key); found && value.(knownPacket).event.Value() == event {
-		return value.(knownPacket).packet
-	}
-	built := knownPacket{weak.Make(event), build()}
-	all.known.Store(key, built)
-	runtime.AddCleanup(event, func(key packetKey) { all.known.CompareAndDelete(key, built) }, key)
-	return built.packet
+	never := func(_, _ *signalpb.Event) bool { return false }
+	_, shared := all.find(packetKey{meeting, event.GetPosition(), listed}, event, never, build)
+	return shared
 }
