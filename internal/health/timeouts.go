@@ -16,18 +16,28 @@ const (
 	// MaxTimeout is the most that is excused.
 	MaxTimeout = 450 * time.Millisecond
 
+	// StallFactor is how many times its longest recent stall a worker asks for.
+	StallFactor = 2
 	// A worker is given jitterFactor times the most by which its UDP heartbeats have lately been late.
 	jitterFactor = 3
 	// A worker that has run for less than newFor has shown nothing yet.
 	newFor = 5 * time.Second
 	// What two hosts show, and at least one in habitShare, is expected of every host.
-	// A hypervisor gives no warning before a machine's first stall.
 	habitShare = 50
 )
 
 // ownTimeout is what the worker asks for.
 func (o *Observation) ownTimeout() time.Duration {
 	return min(milliseconds(o.Heartbeat.GetTimeoutMs()), MaxTimeout)
+}
+
+// warning is what the worker's experience asks of other hosts. Stalls that it has seen count in full.
+// What it asks for stolen time counts for half, since another machine's own would show before its stalls.
+func (o *Observation) warning() time.Duration {
+	if o.Heartbeat.GetStolen() == 0 {
+		return o.ownTimeout()
+	}
+	return max(o.ownTimeout()/2, min(StallFactor*milliseconds(o.Heartbeat.GetStallMs()), o.ownTimeout()))
 }
 
 // timeout is the silence after which a suspect is overdue. Habit is the fleet's.
@@ -50,7 +60,7 @@ func (w *Observer) habit() time.Duration {
 	hosts := map[string]time.Duration{}
 	for _, x := range w.watched {
 		if !x.Closed {
-			hosts[x.Host()] = max(hosts[x.Host()], x.ownTimeout())
+			hosts[x.Host()] = max(hosts[x.Host()], x.warning())
 		}
 	}
 	rank := max(len(hosts)/habitShare, 2)

@@ -13,16 +13,12 @@ import (
 )
 
 const (
-	// A worker asks for stallFactor times the longest stall that it has lately had. One of
-	// health.MaxTimeout or more was a failure, and excuses no other.
-	stallFactor = 2
-
 	sampleEvery = 500 * time.Millisecond
 	// A hypervisor stops a machine for 100 ms or more with no shorter stalls as a warning, but its
 	// stolen time is one. A worker asks for stealFactor times what a core has lately lost in one
 	// sample, up to the slow rules' wait. Observers on its own machine would stop with it, and
 	// report nothing. Then only a single core's stall matters, and the factor is 1.
-	stealFactor = 4
+	stealFactor = 2
 	// stolenInertia averages the stolen share over about 6 s. Most bursts are over before a drain would be.
 	stolenInertia = 12
 	// While a machine has under minIdle to spare, and for crowdedFor afterwards, the slow rules apply.
@@ -109,7 +105,7 @@ func (s *steadiness) tick(now time.Time, delay time.Duration, watchedFromAfar bo
 	if watchedFromAfar {
 		steal *= stealFactor
 	}
-	timeout := max(health.QuickAfter, min(steal, health.FailAfter), min(stallFactor*s.longest.At(now), health.MaxTimeout))
+	timeout := max(health.QuickAfter, min(steal, health.FailAfter), min(health.StallFactor*s.longest.At(now), health.MaxTimeout))
 	if now.Sub(s.crowded) < crowdedFor {
 		timeout = max(timeout, health.FailAfter)
 	}
@@ -125,7 +121,7 @@ func (s *steadiness) tick(now time.Time, delay time.Duration, watchedFromAfar bo
 
 func (s *steadiness) stalled(now time.Time, length time.Duration) {
 	stallSeconds.Observe(length.Seconds())
-	if length < health.MaxTimeout {
+	if length < health.MaxTimeout { // A longer one was a failure, and excuses no other.
 		s.longest.Note(now, length)
 	} else {
 		s.counted = now

@@ -47,7 +47,7 @@ func TestTimeoutFollowsWhatTheMachineHasLatelyShown(t *testing.T) {
 		"ordinary use":        {0.7, 0.02, 25 * ms, health.QuickAfter, health.QuickAfter},
 		"a stall":             {0.5, 0, 60 * ms, 120 * ms, 120 * ms},
 		"a failure":           {0.5, 0, time.Second, health.QuickAfter, health.QuickAfter},
-		"a tenth stolen":      {0.5, 0.1, BeatEvery, 200 * ms, 200 * ms},
+		"a tenth stolen":      {0.5, 0.1, BeatEvery, 100 * ms, 100 * ms},
 		"half stolen":         {0.2, 0.5, BeatEvery, health.FailAfter, health.FailAfter},
 		"a long stall":        {0.5, 0, 280 * ms, health.MaxTimeout, health.MaxTimeout},
 		"a moment of no rest": {0.95, 0, BeatEvery, health.FailAfter, health.QuickAfter},

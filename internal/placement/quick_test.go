@@ -322,3 +322,16 @@ func TestTheGuardCountsWorkersWhoseHeartbeatHadJustCome(t *testing.T) {
 		}
 	}
 }
+
+// Bug 4629. A machine's own stolen time warns of its stalls, so that of others counts for less than a stall that they have seen.
+func TestStolenTimeOnOtherHostsCountsForHalf(t *testing.T) {
+	for stallMs, wait := range map[uint32]time.Duration{0: 120 * time.Millisecond, 80: 160 * time.Millisecond, 200: 240 * time.Millisecond} {
+		f := newWatchedFleet(t, 6, 1)
+		for _, m := range f.members[:2] {
+			m.timeoutMs, m.stolen, m.stallMs = 240, 0.05, stallMs
+		}
+		f.run(time.Second)
+		f.stop(f.members[5])
+		f.expectWithin(f.emptied(f.members[5]), wait, wait+TickEvery)
+	}
+}
