@@ -28,11 +28,11 @@ func TestEachOfACrowdGetsHerOwnEventsInTheWorkersOrder(t *testing.T) {
 			delivery := &clusterpb.Delivery{Position: position, Event: marshal(event)}
 			m := &clusterpb.FromWorker{Audience: people, Kind: &clusterpb.FromWorker_Delivery{Delivery: delivery}}
 			to, list, named := random.Perm(people)[:people-random.IntN(8)], random.IntN(len(lists)), true
-			switch choice := random.IntN(20); {
-			case choice == 0:
-			case choice == 1:
+			switch choice := random.IntN(20); choice {
+			case 0:
+			case 1:
 				to, m.Audience = to[:1], 0
-			case choice == 2:
+			case 2:
 				refusal := &signalpb.Refusal{Error: &signalpb.Error{Message: text}}
 				to, m.Kind = to[:3], &clusterpb.FromWorker_Message{Message: &signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Refusal{Refusal: refusal}}}
 			default:

@@ -64,7 +64,9 @@ func TestACrowdCatchesUpFasterThanItsRoomMaySend(t *testing.T) {
 		d.w.Run(second)
 		back := d.resumeAll(all[1:])
 		began := d.w.Now
-		d.w.Until(func() bool { return !slices.ContainsFunc(back, func(s *deskSession) bool { return len(s.events) < events }) })
+		d.w.Until(func() bool {
+			return !slices.ContainsFunc(back, func(s *deskSession) bool { return len(s.events) < events })
+		})
 		if took := d.w.Now - began; took > events*second/15_000 {
 			t.Errorf("%d small messages took %v", events, took)
 		}
