@@ -21,6 +21,8 @@ type dialer struct {
 	// link is nearest to success. The second gives way to each newer one.
 	candidates []*connection
 	dialAt     time.Duration
+	// spreading means that the next dial waits only to spare the gateways.
+	spreading bool
 
 	// These count from the last connection that settled.
 	failures, refusals, unanswered int
@@ -93,13 +95,13 @@ func (c *Client) dial(probe bool, now time.Duration) {
 		d.abandon(func(conn *connection) bool { return conn == newest })
 	}
 	index := d.next
-	d.next = (index + 1) % len(d.urls)
+	d.next, d.spreading = (index+1)%len(d.urls), false
 	ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
 	conn := &connection{index: index, gateway: c.cfg.Gateways[index], began: now, probe: probe, cancel: cancel}
 	d.candidates = append(d.candidates, conn)
 	if !probe {
 		d.unanswered++
-		if old := c.signal.conn; old != nil && old.timeout > silence {
+		if old := c.signal.conn; old != nil && old.timeout > silence || old == nil && c.transport.needsNoGateway(now) {
 			d.unanswered = max(d.unanswered, quickDials+1)
 		}
 		c.alarm.set(&d.dialAt, now+dialWaitLimit(d.unanswered, d.lastDial))
@@ -211,6 +213,7 @@ func (c *Client) ended(conn *connection, err error, now time.Duration) {
 		// What the gate holds came over this connection, and a resume must not repeat it.
 		c.releaseGate(now)
 		c.hangUp(err, now)
+		c.spreadRedial(conn.redialSpread, now)
 	case s.take(conn) && !conn.probe:
 		s.lastErr = err
 		// A refusal is an answer. A dial that timed out still makes the next ones rarer.

@@ -100,7 +100,7 @@ func (c *Client) gateMessage(conn *connection, m *signalpb.ServerMessage, now ti
 	// A route shows the application nothing, so it does not wait.
 	if attached != nil {
 		conn.open, conn.openAt = false, 0 // the gateway would drop a request with the last attachment
-		c.transport.ice.lost, c.transport.confirmedStandby = false, 0
+		c.transport.ice.lost, c.transport.confirmedStandby = false, attached.ConfirmedStandby
 		c.followRoute(m.Epoch, attached.Route, attached.Seamless, now)
 	} else {
 		c.followRoute(m.Epoch, m.GetRoute(), false, now)

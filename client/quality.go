@@ -72,10 +72,19 @@ type checkReporter struct {
 	leaptAt time.Duration
 }
 
-// attached is called at each Attached, which may be from an owner that has been told nothing.
-func (r *checkReporter) attached(c *Client, now time.Duration) {
-	r.told = nil
-	c.alarm.set(&r.due, now+checksSettle)
+// attached is called at each Attached, with what that owner has been told, or nil.
+func (r *checkReporter) attached(c *Client, told *signalpb.Checks, now time.Duration) {
+	r.told = told
+	r.settle(c, now)
+}
+
+// settle holds the next report back. A takeover moves a crowd, so after a join each waits for its own beat.
+func (r *checkReporter) settle(c *Client, now time.Duration) {
+	due := now + checksSettle
+	if c.session.Participant != 0 {
+		due = max(due, c.alarm.nextBeat(now))
+	}
+	c.alarm.set(&r.due, due)
 }
 
 // noteAnswer takes the round trip of a check. A leap is reported only once it has lasted. A jam would

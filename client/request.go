@@ -107,6 +107,7 @@ func (c *Client) submit(change *signalpb.Change, effect func(Outcome), now time.
 	r := &Request{Counter: c.requests.counter, Change: change, c: c, effect: effect, done: make(chan struct{})}
 	c.requests.undecided = append(c.requests.undecided, r)
 	c.sendRequest(r, now)
+	c.endSpreadIfPressed(now)
 	return r
 }
 

@@ -125,6 +125,7 @@ func (c *Client) attach(conn *connection, a *signalpb.Attached, now time.Duratio
 		return
 	}
 	conn.attachment, conn.open, conn.openAt, conn.probeAt = a.Attachment, true, 0, 0
+	conn.setRedialSpread(a.RedialSpreadMs)
 	c.signal.join.end(c)
 	s.Gateway, s.Worker, s.ticket = conn.gateway, a.Worker, a.Ticket
 	s.store = cmp.Or(a.Store, s.store)
@@ -134,7 +135,7 @@ func (c *Client) attach(conn *connection, a *signalpb.Attached, now time.Duratio
 	c.setPaused(nil)
 	tellList(c, c.cfg.OnGuests, &c.hasGuests, nil)
 	c.setQualities(nil)
-	c.transport.ice.reporter.attached(c, now)
+	c.transport.ice.reporter.attached(c, a.Checks, now)
 	s.freezes.attached(c, now)
 	if s.Participant == 0 {
 		s.Room, s.Participant, s.Grants, s.Position = a.Room, a.Participant, a.Grants, a.Roster.GetPosition()

@@ -64,7 +64,7 @@ type transport struct {
 	// ahead says that the route was put to use behind its first check, before any answer.
 	ahead  bool
 	notice notice
-	// confirmedStandby is the last that was confirmed under the present attachment.
+	// confirmedStandby is the last that the owner has been told of.
 	confirmedStandby uint64
 	// announced is the highest transport-wide sequence number in any of its routes.
 	announced uint32

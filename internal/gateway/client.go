@@ -139,7 +139,7 @@ func (c *client) Receive(message []byte) (pause time.Duration) {
 
 // answer sends the pong, and then passes on the report that the ping may carry, unless the owner's link is full.
 func (c *client) answer(r *localRoom, ping *signalpb.Ping) {
-	pong := &signalpb.Ping{Nonce: ping.GetNonce()}
+	pong := &signalpb.Ping{Nonce: ping.GetNonce(), RedialSpreadMs: r.RedialSpreadMs()}
 	c.Queue(session.Encode(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Pong{Pong: pong}}))
 	c.Flush()
 	if ping.GetChecks() == nil || r.turns.full() {

@@ -11,6 +11,10 @@ import (
 	"github.com/lanternwork/lantern/internal/livekit/rtc"
 )
 
+// If the gateway crashes, its clients dial others redialGap apart on average. An owner takes
+// somebody who has no signalling and no media for away a little after maxRedialSpread.
+const redialGap, maxRedialSpread = 125 * time.Microsecond, 1200 * time.Millisecond
+
 // clients is the set of open WebSockets. One sweep over it takes the place of a timer for each.
 type clients struct {
 	mu   sync.Mutex
@@ -38,6 +42,10 @@ func (cs *clients) count() int {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	return len(cs.open)
+}
+
+func (cs *clients) redialSpreadMs() uint32 {
+	return uint32(min(time.Duration(cs.count())*redialGap, maxRedialSpread).Milliseconds())
 }
 
 func (cs *clients) all() []*client {

@@ -164,4 +164,6 @@ func (r *localRoom) Relays(ufrag string) []*signalpb.IceServer {
 	return r.g.turn.servers(ufrag, time.Now())
 }
 
+func (r *localRoom) RedialSpreadMs() uint32 { return r.g.clients.redialSpreadMs() }
+
 func (*localRoom) Jitter(limit time.Duration) time.Duration { return rand.N(limit) }

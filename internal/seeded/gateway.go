@@ -317,6 +317,8 @@ func (simHost) TransferToken(transferToken *logpb.TransferToken) []byte {
 func (simHost) Relays(string) []*signalpb.IceServer { return nil }
 func (h simHost) EraStart(uint64) uint64            { return h.Store().EraStart }
 
+func (simHost) RedialSpreadMs() uint32 { return 0 }
+
 func (h simHost) Jitter(limit time.Duration) time.Duration { return h.r.g.w.upTo(limit) }
 
 type simChannel struct {

@@ -1130,9 +1130,15 @@ type Attached struct {
 	// The id of the store that keeps the room.
 	Store uint64 `protobuf:"fixed64,15,opt,name=store,proto3" json:"store,omitempty"`
 	// Only in answer to the Join of a hidden participant, whom the roster lacks.
-	HiddenSelf    *Participant `protobuf:"bytes,230,opt,name=hidden_self,json=hiddenSelf,proto3" json:"hidden_self,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HiddenSelf *Participant `protobuf:"bytes,230,opt,name=hidden_self,json=hiddenSelf,proto3" json:"hidden_self,omitempty"`
+	// What the owner has from the client's last Report and Confirm. The client need not repeat those.
+	Checks           *Checks `protobuf:"bytes,940,opt,name=checks,proto3" json:"checks,omitempty"`
+	ConfirmedStandby uint64  `protobuf:"fixed64,941,opt,name=confirmed_standby,json=confirmedStandby,proto3" json:"confirmed_standby,omitempty"`
+	// If this connection breaks, a client that can wait dials at a random time within so long. It
+	// grows with the gateway's clients, so that the other gateways are not sent all of them at once.
+	RedialSpreadMs uint32 `protobuf:"varint,942,opt,name=redial_spread_ms,json=redialSpreadMs,proto3" json:"redial_spread_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Attached) Reset() {
@@ -1261,6 +1267,27 @@ func (x *Attached) GetHiddenSelf() *Participant {
 		return x.HiddenSelf
 	}
 	return nil
+}
+
+func (x *Attached) GetChecks() *Checks {
+	if x != nil {
+		return x.Checks
+	}
+	return nil
+}
+
+func (x *Attached) GetConfirmedStandby() uint64 {
+	if x != nil {
+		return x.ConfirmedStandby
+	}
+	return 0
+}
+
+func (x *Attached) GetRedialSpreadMs() uint32 {
+	if x != nil {
+		return x.RedialSpreadMs
+	}
+	return 0
 }
 
 // Route says where a participant's media goes and what arrives from there.
@@ -1983,9 +2010,11 @@ type Ping struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// As in a Report, but with no message of its own. The pong leaves it out.
-	Checks        *Checks `protobuf:"bytes,2,opt,name=checks,proto3" json:"checks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Checks *Checks `protobuf:"bytes,2,opt,name=checks,proto3" json:"checks,omitempty"`
+	// Only in a pong, where it replaces that of the Attached.
+	RedialSpreadMs uint32 `protobuf:"varint,940,opt,name=redial_spread_ms,json=redialSpreadMs,proto3" json:"redial_spread_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Ping) Reset() {
@@ -2030,6 +2059,13 @@ func (x *Ping) GetChecks() *Checks {
 		return x.Checks
 	}
 	return nil
+}
+
+func (x *Ping) GetRedialSpreadMs() uint32 {
+	if x != nil {
+		return x.RedialSpreadMs
+	}
+	return 0
 }
 
 // Reach tells the gateway that the worker stopped answering over UDP, or
@@ -3035,7 +3071,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x12transport_sequence\x18\a \x01(\rR\x11transportSequence\x12\x14\n" +
 	"\x05probe\x18\b \x01(\bR\x05probe\x12\x12\n" +
 	"\x04life\x18\t \x01(\x04R\x04life\x12\x14\n" +
-	"\x05store\x18\x0f \x01(\x06R\x05store\"\x8e\x04\n" +
+	"\x05store\x18\x0f \x01(\x06R\x05store\"\x98\x05\n" +
 	"\bAttached\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x01 \x01(\rR\n" +
@@ -3056,7 +3092,10 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"encryption\x12\x14\n" +
 	"\x05store\x18\x0f \x01(\x06R\x05store\x12=\n" +
 	"\vhidden_self\x18\xe6\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\n" +
-	"hiddenSelf\"\xa5\x06\n" +
+	"hiddenSelf\x12/\n" +
+	"\x06checks\x18\xac\a \x01(\v2\x16.lantern.signal.ChecksR\x06checks\x12,\n" +
+	"\x11confirmed_standby\x18\xad\a \x01(\x06R\x10confirmedStandby\x12)\n" +
+	"\x10redial_spread_ms\x18\xae\a \x01(\rR\x0eredialSpreadMs\"\xa5\x06\n" +
 	"\x05Route\x12\x1c\n" +
 	"\ttransport\x18\x01 \x01(\x04R\ttransport\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1b\n" +
@@ -3126,10 +3165,11 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x04Feed\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12-\n" +
-	"\x06events\x18\x03 \x03(\v2\x15.lantern.signal.EventR\x06events\"L\n" +
+	"\x06events\x18\x03 \x03(\v2\x15.lantern.signal.EventR\x06events\"w\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12.\n" +
-	"\x06checks\x18\x02 \x01(\v2\x16.lantern.signal.ChecksR\x06checks\"1\n" +
+	"\x06checks\x18\x02 \x01(\v2\x16.lantern.signal.ChecksR\x06checks\x12)\n" +
+	"\x10redial_spread_ms\x18\xac\a \x01(\rR\x0eredialSpreadMs\"1\n" +
 	"\x05Reach\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\bR\x04lost\"\xea\x02\n" +
@@ -3305,29 +3345,30 @@ var file_signalpb_signal_proto_depIdxs = []int32{
 	37, // 34: lantern.signal.Attached.missed:type_name -> lantern.signal.Event
 	38, // 35: lantern.signal.Attached.encryption:type_name -> lantern.signal.Encryption
 	39, // 36: lantern.signal.Attached.hidden_self:type_name -> lantern.signal.Participant
-	40, // 37: lantern.signal.Route.added_slots:type_name -> lantern.signal.SlotKind
-	9,  // 38: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
-	35, // 39: lantern.signal.Recalled.roster:type_name -> lantern.signal.Roster
-	39, // 40: lantern.signal.Recalled.self:type_name -> lantern.signal.Participant
-	33, // 41: lantern.signal.Recalled.transport:type_name -> lantern.signal.Transport
-	41, // 42: lantern.signal.Recalled.subscriptions:type_name -> lantern.signal.Subscription
-	42, // 43: lantern.signal.Request.change:type_name -> lantern.signal.Change
-	42, // 44: lantern.signal.Request.new_change:type_name -> lantern.signal.Change
-	32, // 45: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
-	37, // 46: lantern.signal.Feed.events:type_name -> lantern.signal.Event
-	18, // 47: lantern.signal.Ping.checks:type_name -> lantern.signal.Checks
-	18, // 48: lantern.signal.Report.checks:type_name -> lantern.signal.Checks
-	43, // 49: lantern.signal.Report.freezes:type_name -> lantern.signal.FreezeReport
-	44, // 50: lantern.signal.Playable.codecs:type_name -> lantern.signal.Codec
-	0,  // 51: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
-	45, // 52: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
-	30, // 53: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
-	1,  // 54: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	18, // 37: lantern.signal.Attached.checks:type_name -> lantern.signal.Checks
+	40, // 38: lantern.signal.Route.added_slots:type_name -> lantern.signal.SlotKind
+	9,  // 39: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
+	35, // 40: lantern.signal.Recalled.roster:type_name -> lantern.signal.Roster
+	39, // 41: lantern.signal.Recalled.self:type_name -> lantern.signal.Participant
+	33, // 42: lantern.signal.Recalled.transport:type_name -> lantern.signal.Transport
+	41, // 43: lantern.signal.Recalled.subscriptions:type_name -> lantern.signal.Subscription
+	42, // 44: lantern.signal.Request.change:type_name -> lantern.signal.Change
+	42, // 45: lantern.signal.Request.new_change:type_name -> lantern.signal.Change
+	32, // 46: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
+	37, // 47: lantern.signal.Feed.events:type_name -> lantern.signal.Event
+	18, // 48: lantern.signal.Ping.checks:type_name -> lantern.signal.Checks
+	18, // 49: lantern.signal.Report.checks:type_name -> lantern.signal.Checks
+	43, // 50: lantern.signal.Report.freezes:type_name -> lantern.signal.FreezeReport
+	44, // 51: lantern.signal.Playable.codecs:type_name -> lantern.signal.Codec
+	0,  // 52: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
+	45, // 53: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
+	30, // 54: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
+	1,  // 55: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_signal_proto_init() }

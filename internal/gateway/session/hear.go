@@ -242,7 +242,7 @@ func (s *Session) attached(now time.Time, epoch uint64, m *signalpb.Attached, sh
 	if s.outdated() {
 		m.Ticket = r.host.Ticket(s.served)
 	}
-	m.Store = r.host.Store().ID
+	m.Store, m.RedialSpreadMs = r.host.Store().ID, r.host.RedialSpreadMs()
 	if m.GetRoute() != nil {
 		s.completeRoute(now, m.GetRoute())
 	}

@@ -33,6 +33,8 @@ type Host interface {
 	TransferToken(*logpb.TransferToken) []byte
 	// Relays returns the TURN servers to offer to the client of a transport.
 	Relays(ufrag string) []*signalpb.IceServer
+	// RedialSpreadMs is as in [signalpb.Attached].
+	RedialSpreadMs() uint32
 	// Jitter returns a random duration below a limit.
 	Jitter(limit time.Duration) time.Duration
 }

@@ -23,6 +23,9 @@ const (
 	midStream = 300 * time.Millisecond
 	// betterAfter keeps a level from flickering: it falls at once, and rises only after this long.
 	betterAfter = 5 * time.Second
+	// A client's word on its round trip holds for wordLasts without signalling. A change of gateway
+	// would otherwise have its whole room told that it is unknown, and then that it is not.
+	wordLasts = 5 * time.Second
 )
 
 // connection is how a participant's media has fared under this owner.
@@ -120,7 +123,7 @@ func (c *connection) roundTrip(p *person, now time.Duration) time.Duration {
 		return 0
 	case now-c.totals.RoundTripAt < forward.RoundTripLifetime:
 		return max(c.totals.RoundTrip, time.Millisecond)
-	case len(p.sessions) > 0:
+	case len(p.sessions) > 0 || now-p.detachedAt < wordLasts:
 		return time.Duration(c.checks.GetRoundTripMs()) * time.Millisecond
 	}
 	return 0

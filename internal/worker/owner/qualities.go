@@ -20,8 +20,9 @@ const (
 	// maxQualities bounds a list that goes to everybody, just when a network is in trouble.
 	maxQualities = 100
 	maxPath      = 40
-	// A room of fewPeople or more hears of newcomers' good connections at most every newcomersEvery. One that fills would else cost everybody a packet a second.
-	fewPeople, newcomersEvery = 8, 4 * time.Second
+	// A room of fewPeople or more hears that connections have turned out good at most every goodNewsEvery.
+	// One that fills, or has just been taken over, would else cost everybody a packet a second.
+	fewPeople, goodNewsEvery = 8, 4 * time.Second
 	// noMediaAfter is how long somebody may have no media connection before the log and the metrics say so.
 	noMediaAfter = 10 * time.Second
 )
@@ -92,20 +93,21 @@ func (q *qualities) tick(now time.Duration) {
 		return // It says no more than an Attached does.
 	}
 	told := q.message.GetMessage().GetQualities()
-	waits := len(q.people) >= fewPeople && now-q.told < newcomersEvery && onlyAddsNewcomers(told, news)
+	waits := len(q.people) >= fewPeople && now-q.told < goodNewsEvery && onlyMeasures(told, news)
 	if !waits && !proto.Equal(news, told) {
 		q.message, q.told = q.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Qualities{Qualities: news}}), now
 		q.audience.broadcast(q.message, q.audience.crowdWait())
 	}
 }
 
-// onlyAddsNewcomers reports that all the news is of people who were unknown, and are in no trouble.
-func onlyAddsNewcomers(told, news *signalpb.Qualities) bool {
-	isNewcomer := func(id uint32) bool { return id > told.GetMeasuredThrough() }
-	return news.MeasuredThrough > told.GetMeasuredThrough() && proto.Equal(told, &signalpb.Qualities{
-		SendersOnly: news.SendersOnly, Participants: news.Participants, MeasuredThrough: told.GetMeasuredThrough(),
-		Unmeasured: slices.DeleteFunc(slices.Clone(news.Unmeasured), isNewcomer),
-	})
+// onlyMeasures reports that all the news is of people who were unknown, and are in no trouble.
+func onlyMeasures(told, news *signalpb.Qualities) bool {
+	wasKnown := func(id uint32) bool {
+		return id <= told.GetMeasuredThrough() && !slices.Contains(told.GetUnmeasured(), id)
+	}
+	sameLevel := func(a, b *signalpb.Quality) bool { return proto.Equal(a, b) }
+	sameTrouble := news.SendersOnly == told.GetSendersOnly() && slices.EqualFunc(news.Participants, told.GetParticipants(), sameLevel)
+	return told != nil && sameTrouble && news.MeasuredThrough >= told.MeasuredThrough && !slices.ContainsFunc(news.Unmeasured, wasKnown)
 }
 
 // settle brings one participant's level up to date, and logs what has changed.

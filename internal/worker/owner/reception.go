@@ -379,7 +379,7 @@ func (r *reception) inviteBack(s *Session, why string) {
 
 func (r *reception) attached(p *person) *signalpb.Attached {
 	attached := r.attachedWith(r.transports.route(p))
-	attached.Participant = p.id
+	attached.Participant, attached.Checks, attached.ConfirmedStandby = p.id, p.connection.checks, p.knownStandby
 	return attached
 }
 

@@ -164,6 +164,7 @@ export class Call {
           if (returned) this.summarizer?.ask();
         },
         waiting: (waiting) => this.#setWaiting(waiting),
+        needsNoGateway: () => media.covered && media.connected,
         route: (route) => this.#accepts(route) && media.route(route),
         event: (event) => this.#event(event),
         news: (news) => this.#news(news),

@@ -31,6 +31,8 @@ export interface GatewaysListener {
   /** There is no connection that is attached and answers, or there is one again. */
   served(served: boolean): void;
   waiting(waiting: Waiting | undefined): void;
+  /** Neither a request nor media waits for a gateway. */
+  canWait(): boolean;
 }
 
 export interface Connection {
@@ -70,6 +72,8 @@ export class Gateways {
   #early: { connection?: Connection } | undefined = {};
   #next = 0;
   #redial: ReturnType<typeof setTimeout> | undefined;
+  /** The next dial waits only to spare the gateways. */
+  #spreading = false;
   #run = { failures: 0, refusals: 0, unanswered: 0 };
   /**
    * Counts the connections that were left for silence since one last answered a ping after attaching,
@@ -123,6 +127,11 @@ export class Gateways {
     this.#dialAfter(backoffMs(1));
   }
 
+  /** Something waits for a gateway, so a dial that was put off to spare them goes now. */
+  press(): void {
+    if (this.#spreading) this.#dialAfter(0);
+  }
+
   close(): void {
     this.#release(false);
     this.#stopDialling(() => true);
@@ -149,11 +158,13 @@ export class Gateways {
   }
 
   #dialAfter(ms: number): void {
+    this.#spreading = false;
     clearTimeout(this.#redial);
     this.#redial = setTimeout(() => this.#dial(false), ms);
   }
 
   #stopDialling(unwanted: (candidate: Connection) => boolean): void {
+    this.#spreading = false;
     clearTimeout(this.#redial);
     this.#abandon(unwanted);
   }
@@ -173,7 +184,9 @@ export class Gateways {
     this.#abandon((each, place) => place > 0 || each.index === index);
     if (!probe) {
       const lastDialMs = this.#lastDialMs ?? (length > 1 ? 0 : assumedDialMs);
-      const patient = this.#current && !this.#current.socket.hurried;
+      const patient = this.#current
+        ? !this.#current.socket.hurried
+        : this.#run.failures > 0 && this.listener.canWait();
       this.#run.unanswered = Math.max(this.#run.unanswered + 1, patient ? quickDials : 0);
       this.#dialAfter(dialWaitLimitMs(this.#run.unanswered, lastDialMs));
     }
@@ -268,7 +281,15 @@ export class Gateways {
       this.#dialAfter(this.#pause());
     } else {
       this.hangUp();
+      this.#spread(connection.socket.redialSpreadMs);
     }
+  }
+
+  /** A crash tells all of a gateway's clients at once. If they dialled together, they would jam the gateways that are left. */
+  #spread(withinMs: number): void {
+    if (!withinMs || this.#run.failures > this.urls.length || !this.listener.canWait()) return;
+    this.#dialAfter(Math.random() * withinMs);
+    this.#spreading = true;
   }
 
   #admit(connection: Connection, message: ServerMessage): void {

@@ -46,6 +46,11 @@ export class Requests {
     return this.#attachment !== undefined;
   }
 
+  /** Some request is undecided. */
+  get pending(): boolean {
+    return this.#entries.size > 0;
+  }
+
   /** The highest that has been used. */
   get counter(): bigint {
     return this.#counter;

@@ -54,6 +54,7 @@ function setUp(urls = ["a", "b"], ready = true, previous?: SessionId, store?: bi
     attached: vi.fn(),
     served: vi.fn(),
     waiting: vi.fn(),
+    needsNoGateway: vi.fn(),
     route: vi.fn(),
     event: vi.fn(),
     news: vi.fn(),
@@ -95,6 +96,51 @@ test("an unanswered join is repeated elsewhere with its secret, as a retry", () 
     url: "b",
     heard: [{ case: "join", value: { ...first.value, retry: true, ageMs: 2 } }],
   });
+});
+
+describe("after the crash of a large gateway", () => {
+  function crash(needsNoGateway: boolean) {
+    const random = vi.spyOn(Math, "random").mockReturnValue(0.5);
+    onTestFinished(() => random.mockRestore());
+    const { session, listener } = seat();
+    listener.needsNoGateway.mockReturnValue(needsNoGateway);
+    const lost = Wire.newest;
+    lost.say({ case: "pong", value: { redialSpreadMs: 1000 } });
+    lost.onclose?.();
+    vi.advanceTimersByTime(10);
+    return { session, dialled: () => Wire.newest !== lost };
+  }
+
+  test("a browser that can wait dials within the spread", () => {
+    const { dialled } = crash(true);
+    vi.advanceTimersByTime(480);
+    expect(dialled()).toBe(false);
+    vi.advanceTimersByTime(20);
+    expect(dialled()).toBe(true);
+  });
+
+  test("one with no standby dials at once", () => expect(crash(false).dialled()).toBe(true));
+
+  test.each<[string, (session: Session) => unknown]>([
+    ["a request", (session) => session.request({ case: "leave", value: {} })],
+    ["a stall of its media", (session) => session.idle({ ms: 150 })],
+    ["the end of its media", (session) => session.probe()],
+  ])("%s ends the wait", (_, press) => {
+    const { session, dialled } = crash(true);
+    press(session);
+    vi.advanceTimersByTime(1);
+    expect(dialled()).toBe(true);
+  });
+});
+
+test("a standby that the owner has heard of is not confirmed again", () => {
+  seat();
+  const confirms = (confirmedStandby: bigint) => {
+    const before = Wire.newest.heard.length;
+    Wire.newest.say({ case: "attached", value: { confirmedStandby, route: { standby: 7n } } });
+    return Wire.newest.heard.length - before;
+  };
+  expect([confirms(7n), confirms(6n)]).toEqual([0, 1]);
 });
 
 test("the dial does not wait for the token", () => {

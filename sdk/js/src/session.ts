@@ -24,6 +24,8 @@ export interface SessionListener {
   /** The gateway is lost or silent and another is being tried, or it answers after all. */
   served(served: boolean): void;
   waiting(waiting: Waiting | undefined): void;
+  /** A standby could nominate the browser with no gateway, and its media connection works. */
+  needsNoGateway(): boolean;
   route(route: Route): void;
   event(event: Event): void;
   /** Any other message from the room's owner. */
@@ -73,7 +75,7 @@ export class Session {
   #attachment: Attached | undefined;
   #position = 0n;
   readonly #newestRoute = new NewestRoute();
-  /** The last that was confirmed under the present attachment. */
+  /** The last that the owner has been told of. */
   #confirmedStandby = 0n;
   /** What the gateway has said, and what the listener was told. */
   #waiting: Waiting | undefined;
@@ -101,6 +103,7 @@ export class Session {
       },
       served: (served) => listener.served(served),
       waiting: (waiting) => this.#setWaiting(waiting),
+      canWait: () => !this.#requests.pending && listener.needsNoGateway(),
     });
   }
 
@@ -151,6 +154,7 @@ export class Session {
   request(change: Change): Pending {
     if (this.#over) return { counter: 0n, decided: Promise.reject(this.#over) };
     const pending = this.#requests.add(change);
+    this.#gateways.press();
     // It is the one request that a guest can make. The answer is the end of the session.
     if (change.case === "leave" && !change.value.participant && !this.#attachment && this.#life)
       this.send({ case: "request", value: { counter: pending.counter, change: { kind: change } } });
@@ -220,6 +224,7 @@ export class Session {
 
   /** Checks at once that the gateway still answers, and looks for another if it does not. */
   probe(): void {
+    this.#gateways.press();
     this.#gateways.socket?.ping();
   }
 
@@ -234,6 +239,7 @@ export class Session {
 
   /** Probes if the gateway has been unheard for a time. `covered` says that a standby would need no gateway, and that nothing plays. */
   idle({ ms = idleIntervalMs, covered = false } = {}): void {
+    if (!covered) this.#gateways.press();
     this.#gateways.socket?.pingIdle(ms, covered);
   }
 
@@ -323,7 +329,7 @@ export class Session {
       this.#end(gone("ended"), "no");
       return;
     }
-    [this.#attachment, this.#confirmedStandby] = [attached, 0n];
+    [this.#attachment, this.#confirmedStandby] = [attached, attached.confirmedStandby];
     this.#store = attached.store || this.#store;
     if (attached.roster) [this.#position, this.#life] = [attached.roster.position, attached.roster.life];
     this.#requests.attached(attached.attachment);

@@ -53,6 +53,8 @@ export class Socket {
   timeoutFactor = 1;
   /** The next ping carries these, and goes out no later than a beat after the last. */
   checks: Checks | undefined;
+  /** The gateway's last word on how its clients should dial if it is lost. */
+  redialSpreadMs = 0;
   #socket: WebSocket | undefined;
   #expiry = setTimeout(() => this.#lose("no gateway answers"), dialTimeoutMs);
   #pinger: ReturnType<typeof setTimeout> | undefined;
@@ -201,7 +203,10 @@ export class Socket {
 
   #receive(message: ServerMessage): void {
     this.#heardAt = performance.now();
-    const pong = message.kind.case === "pong";
+    const { kind } = message;
+    const pong = kind.case === "pong";
+    if (kind.case === "pong" || kind.case === "attached")
+      this.redialSpreadMs = Math.min(kind.value.redialSpreadMs, beatIntervalMs);
     if (this.#pongDue !== undefined && pong) {
       clearTimeout(this.#pongDue);
       this.#pongDue = undefined;
