@@ -780,8 +780,8 @@ type Join struct {
 	Life uint64 `protobuf:"varint,6,opt,name=life,proto3" json:"life,omitempty"`
 	// Set by a client that joins again by itself, after a REJOIN.
 	Previous *PreviousStay `protobuf:"bytes,7,opt,name=previous,proto3" json:"previous,omitempty"`
-	// The client would try another gateway. So one that cannot tell whether the store
-	// is down, or only out of its own reach, answers with TryElsewhere, and does not refuse.
+	// The client would try another gateway. So one that is full or overloaded, or cannot tell whether
+	// the store is down or only out of its own reach, answers with TryElsewhere, and does not refuse.
 	Probe bool `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
 	// How long before the Join that age_ms counts from the application asked to join. That covers
 	// dials, refusals and earlier secrets, and serves only to order the joins of one identity.

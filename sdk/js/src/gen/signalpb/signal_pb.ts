@@ -328,8 +328,8 @@ export type Join = Message<"lantern.signal.Join"> & {
   previous?: PreviousStay | undefined;
 
   /**
-   * The client would try another gateway. So one that cannot tell whether the store
-   * is down, or only out of its own reach, answers with TryElsewhere, and does not refuse.
+   * The client would try another gateway. So one that is full or overloaded, or cannot tell whether
+   * the store is down or only out of its own reach, answers with TryElsewhere, and does not refuse.
    *
    * @generated from field: bool probe = 8;
    */
