@@ -76,11 +76,12 @@ func TestProcessesThatHadTheSameBurstGetDifferentGoals(t *testing.T) {
 	runtime.GC()
 	p, before := newPostponement(), cycles()
 	defer p.end()
+	from := allocated()
 	p.duringBurst(reserve)
 	discard(reserve / 2)
 	least, most := ^uint64(0), uint64(0)
 	for range 100 {
-		p.afterBurst(reserve)
+		p.afterBurst(from, reserve)
 		goal := read("/gc/heap/goal:bytes")
 		least, most = min(least, goal), max(most, goal)
 	}
@@ -88,4 +89,20 @@ func TestProcessesThatHadTheSameBurstGetDifferentGoals(t *testing.T) {
 	if size := allocated(); cycles() != before || least < size+size/4 || most < least+size/4 {
 		t.Errorf("a heap of %d bytes had %d collections, and goals from %d to %d", size, cycles()-before, least, most)
 	}
+}
+
+func TestASmallBurstHardlyRaisesTheHeapsGoal(t *testing.T) {
+	live := make([]byte, reserve)
+	runtime.GC()
+	p, usual := newPostponement(), read("/gc/heap/goal:bytes")
+	defer p.end()
+	p.duringBurst(reserve)
+	discard(reserve / 2)
+	from := allocated()
+	discard(reserve / 64)
+	p.afterBurst(from, reserve)
+	if goal := read("/gc/heap/goal:bytes"); goal != usual {
+		t.Errorf("the goal went from %d to %d", usual, goal)
+	}
+	runtime.KeepAlive(live)
 }

@@ -10,10 +10,10 @@ const (
 	earliestTrigger = 0.7
 	// It applies GOGC to a heap of at least this size.
 	smallestHeap = 4 << 20
-	// After a burst the heap may grow by a random share of itself, between these, before it is collected.
-	leastGrowth, mostGrowth = 0.25, 0.75
+	// After a burst the heap may grow by a random multiple of what that allocated, between these, before it is collected.
+	leastGrowth, mostGrowth = 0.25, 1.25
 	// However many bursts come, they put a collection off by no more than this many reserves.
-	maxReserves = 3
+	maxReserves = 2
 )
 
 // postponement keeps the collector away from a burst, where it would free little and take every idle core.
@@ -34,10 +34,11 @@ func newPostponement() *postponement {
 // duringBurst leaves room for a reserve's worth of allocation.
 func (p *postponement) duringBurst(reserve uint64) { p.until(allocated()+reserve, reserve) }
 
-// afterBurst leaves room in proportion to what the heap has grown to.
-func (p *postponement) afterBurst(reserve uint64) {
+// afterBurst leaves room in proportion to how far the heap has grown from some size. Rooms that trickle in then cost little memory.
+func (p *postponement) afterBurst(from, reserve uint64) {
+	size := allocated()
 	growth := leastGrowth + rand.Float64()*(mostGrowth-leastGrowth)
-	p.until(uint64(float64(allocated())*(1+growth)), reserve)
+	p.until(size+uint64(growth*float64(size-min(from, size))), reserve)
 }
 
 // until has no collection start before the heap has some size. The memory limit still holds.

@@ -7,10 +7,11 @@
 **Cause.** A worker switched the collector off during a takeover, and [forced a collection](3270-a-postponed-collection-stops-the-loops.md) once 700 ms had passed without another room.
 All successors start that clock at one commit, so they all collected together, while their new people were still settling. Loading a suspect's rooms started the same clock, though no room moved.
 
-**Fix.** Nothing is forced, and the collector is never off. During a takeover the heap's goal is kept a reserve ahead of it. Afterwards the heap may grow by a random quarter to three quarters of itself, and `GOGC` returns with the next collection.
-So that collection starts when the worker's own garbage calls for it. However many takeovers come, the goal is at most three reserves above the usual one, and the memory limit holds throughout. Loading a room ahead of its claim changes nothing.
+**Fix.** Nothing is forced, and the collector is never off. During a takeover the heap's goal is kept a reserve ahead of it. Afterwards the heap may grow by 0.25 to 1.25 times what the takeover allocated, at random, and `GOGC` returns with the next collection.
+So that collection starts when the worker's own garbage calls for it. However many takeovers come, the goal is at most two reserves above the usual one, and the memory limit holds throughout. Loading a room ahead of its claim changes nothing.
 
-**Cost.** For one cycle after a takeover the heap may be up to 192 MiB larger than usual, or three times the reserve of a worker that expects much video.
+**Cost.** For one cycle after a takeover the heap may be up to 128 MiB larger than usual, or twice the reserve of a worker that expects much video.
+At first the heap could grow by a share of its whole size after any move, however small, and by up to three reserves. Rooms that trickled in then kept it there, and one cell's workers took 15.9 GB where they had taken 10.8. That run also had a second standby for each room.
 
 **Why marking costs what it does.** A worker with 2,000 people, and the copies of as many more, has 88 MB of live heap. Ten collections of it took 117 ms of CPU each. The 0.4 to 1 s that the collector had reported is time on the clock for each of its threads, which is far more where they share cores.
 Each person and her copy are about 165 objects, and the time goes on a cache miss for each. About a third are the logged slots and their blocks, an eighth the log's recent records, and no other kind has over 6%.
