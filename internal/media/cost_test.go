@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/pion/rtp"
+
+	"github.com/lanternwork/lantern/internal/media/forward"
 )
 
 // rehearsal is a meeting in which everybody talks, films and watches the others.
@@ -91,4 +93,23 @@ func BenchmarkForward(b *testing.B) {
 		}
 	}
 	b.ReportMetric(least, "ns/op")
+}
+
+// Bug 4644. A successor waits for all its new rooms' cameras at once.
+func TestSlotsAreSeldomGoneThroughForACameraThatHasYetToSend(t *testing.T) {
+	s := newStudio(t)
+	camera := s.join(0).publish(vp8Camera)
+	s.join(0).watch(0, camera)
+	looks := 0
+	for range 100 {
+		s.now += forward.TickInterval
+		s.room.Service(s.now)
+		if s.room.Pending() {
+			looks++
+		}
+		s.room.Flush(s.now)
+	}
+	if looks > 20 {
+		t.Errorf("its viewers were gone through %d times in a second", looks)
+	}
 }

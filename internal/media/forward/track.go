@@ -123,6 +123,7 @@ func (t *track) wait() {
 
 // look sees to the waiting slots, and reports whether it did. A camera can be
 // published and send nothing for hours, so a long silence is looked at seldom.
+// So is one that has yet to send here, since its first packet brings the next look.
 func (t *track) look(now time.Duration) bool {
 	due := t.looked + t.lookAfter
 	if now < due {
@@ -133,7 +134,7 @@ func (t *track) look(now time.Duration) bool {
 		t.awaited = now
 	}
 	t.looked, t.lookAfter, t.waiting = now, 0, false
-	if silence := now - max(t.heard, t.awaited); silence > eagerSpan {
+	if silence := now - max(t.heard, t.awaited); silence > eagerSpan || t.heard == 0 {
 		t.lookAfter = min(silence/4, maxLookInterval)
 	}
 	t.touch()
@@ -141,7 +142,7 @@ func (t *track) look(now time.Duration) bool {
 }
 
 // dormant reports that the publisher has long been asked for a keyframe, and sends nothing.
-func (t *track) dormant() bool { return t.waiting && t.lookAfter > 0 }
+func (t *track) dormant() bool { return t.waiting && t.lookAfter > eagerSpan/4 }
 
 // accept takes a packet, from a local publisher or another Room.
 func (t *track) accept(p *Packet, now time.Duration) {
