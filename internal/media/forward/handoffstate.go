@@ -252,8 +252,10 @@ func (m *Member) importState(state *clusterpb.MemberState, now time.Duration) {
 	}
 	if state.Live {
 		m.Hear(now)
-	} else if m.slots.all[index.FirstAudio].indexes.Media().Jumped() {
-		m.prober.left = maxProbes // It never reached the old owner after a crash.
+	}
+	// After a crash it never reached the old owner, or that had yet to probe it.
+	if (!state.Live || !m.HadMedia()) && m.slots.all[index.FirstAudio].indexes.Media().Jumped() {
+		m.prober.left = maxProbes
 	}
 }
 

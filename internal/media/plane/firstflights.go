@@ -11,8 +11,10 @@ import (
 const (
 	// nominationsAtOnce take about a millisecond, after which the loop may turn to other rooms.
 	nominationsAtOnce = partitionSize
-	// Each loop probes probeBurst people without media at once, and then one in each probeSpacing. That is 20,000 packets a second.
-	probeBurst, probeSpacing = partitionSize, 500 * time.Microsecond
+	// Each loop probes probeBurst people without media at once, and then one in each probeSpacing. That is 5,000 packets a second.
+	probeBurst, probeSpacing = partitionSize, 2 * time.Millisecond
+	// Those who have to wait do so for probeDelay more, while the people with media get their keyframes.
+	probeDelay = eagerSpan + settleSpan
 )
 
 // lineUp lists the peers that a takeover is to nominate.
@@ -81,7 +83,7 @@ func (p *peer) rationProbes() bool {
 		return false
 	}
 	p.member.HoldProbes()
-	part.unprobed = append(part.unprobed, heldProbes{p, until})
+	part.unprobed = append(part.unprobed, heldProbes{p, until + probeDelay})
 	return true
 }
 

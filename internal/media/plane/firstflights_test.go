@@ -1,12 +1,15 @@
 package plane
 
 import (
+	"encoding/binary"
 	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/pion/rtcp"
+	"github.com/pion/srtp/v3"
 	"github.com/pion/stun/v4"
 	"google.golang.org/protobuf/proto"
 
@@ -23,6 +26,8 @@ type crowd struct {
 	*sharedLoop
 	// sent has all that went to them, in order.
 	sent []crowdDatagram
+	// They all have the same keys.
+	seal *srtp.Context
 }
 
 type crowdDatagram struct {
@@ -40,7 +45,7 @@ func crowdsTransport(who int) Transport {
 }
 
 func newCrowd() *crowd {
-	c := &crowd{sharedLoop: newSharedLoop(0)}
+	c := &crowd{sharedLoop: newSharedLoop(0), seal: orPanic(srtp.CreateContext(make([]byte, 16), make([]byte, 12), srtp.ProtectionProfileAeadAes128Gcm))}
 	c.loop.socket = c
 	c.loop.plane.StandBy("crowd", true, 1, nil)
 	for who := range crowdSize {
@@ -65,8 +70,17 @@ func (c *crowd) Queue(to udp.Path, datagram []byte) {
 		c.input = append(c.input, udp.Datagram{Data: adasAnswer(m)[0].Data, From: to.Remote})
 	case datagram[1] == 201:
 		kind = "report"
+	default:
+		c.acknowledge(to.Remote, datagram)
 	}
 	c.sent = append(c.sent, crowdDatagram{c.now, int(to.Remote.Port()) - 1, kind})
+}
+
+// acknowledge reports that a probe has come.
+func (c *crowd) acknowledge(from netip.AddrPort, probe []byte) {
+	block := rtcp.ReceptionReport{SSRC: binary.BigEndian.Uint32(probe[8:]), LastSequenceNumber: uint32(binary.BigEndian.Uint16(probe[2:]))}
+	report := rtcp.ReceiverReport{SSRC: uint32(from.Port()), Reports: []rtcp.ReceptionReport{block}}
+	c.input = append(c.input, udp.Datagram{Data: orPanic(c.seal.EncryptRTCP(nil, orPanic(report.Marshal()), nil)), From: from})
 }
 
 // restore loads the room. The last of its people has been sending.
@@ -99,7 +113,7 @@ func (c *crowd) crash() {
 	room := c.restore(false)
 	room.Start()
 	room.Nominate(Takeover{Claimed: c.now, Proof: []byte("proof")})
-	c.run(time.Second, func() {})
+	c.run(4*time.Second, func() {})
 }
 
 // untilAllHave returns what was sent until everybody had had a datagram of some kind.
@@ -150,8 +164,9 @@ func TestATakeoverSendsWhatEndsAGapFirst(t *testing.T) {
 	if each := float64(len(flight)) / crowdSize; each > 2.5 {
 		t.Errorf("it took %.1f datagrams a person to reach everybody", each)
 	}
-	if probed := c.untilAllHave(t, "probe"); probed[len(probed)-1].at-flight[0].at > 800*ms {
-		t.Errorf("the last person was probed after %v", probed[len(probed)-1].at-flight[0].at)
+	c.untilAllHave(t, "probe")
+	if most := c.busiest("probe", flight[len(flight)-1].at); most > 300 {
+		t.Errorf("%d probes left within 50 ms", most)
 	}
 }
 
