@@ -33,6 +33,13 @@ func (s *service) takenNow() *clusterpb.RestoreBasis {
 	return &clusterpb.RestoreBasis{TakenUs: s.now.UnixMicro()}
 }
 
+// takenBeforeOldDisks is takenNow for a shard whose nodes later start on old disks, and so begin a generation.
+func (s *service) takenBeforeOldDisks() *clusterpb.RestoreBasis {
+	basis := s.takenNow()
+	basis.LostUs = s.now.Add(time.Hour).UnixMicro()
+	return basis
+}
+
 func wantOutcomes(t *testing.T, pairs ...string) {
 	t.Helper()
 	for i := 0; i < len(pairs); i += 2 {
@@ -47,8 +54,9 @@ func TestAShardThatKeptItsDisksTakesOnlySettingsThatAreNewerThanItsOwn(t *testin
 	s.upgrade()
 	first := s.takenNow()
 	s.term.pendingBatch.Save("r", mustMarshal(&logpb.Saved{Metadata: "on the disk"}))
-	older, last := s.takenNow(), s.takenNow()
+	sound, older, last := s.takenNow(), s.takenBeforeOldDisks(), s.takenBeforeOldDisks()
 	wantOutcomes(t,
+		s.offer(sound, "r", "missed a slow commit"), "kept: on the disk",
 		s.offer(last, "absent", "last"), "left_out: ",
 		s.offer(&clusterpb.RestoreBasis{Missing: true}, "absent", "last"), "saved: last",
 		s.offer(first, "r", "first"), "kept: on the disk",
@@ -72,7 +80,7 @@ func TestOldSettingsGrowNoNewerByBeingUsed(t *testing.T) {
 			s.startMeeting(workers[0])
 			s.term.save("r", &logpb.Saving{Saved: &logpb.Saved{Metadata: "on the disk"}})
 			setUs := s.now.UnixMicro()
-			basis := s.takenNow()
+			basis := s.takenBeforeOldDisks()
 			wantOutcomes(t, s.offer(basis, "r", "backup"), "has_log: on the disk")
 
 			claim := s.table.Room("r").Claim
