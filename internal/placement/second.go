@@ -21,6 +21,10 @@ func (p *Placer) secondTo(first *worker, r *room) *worker {
 	if len(known) == 0 {
 		return p.bestSecond(first, r)
 	}
+	unproven := p.onlySecondPaired(r)
+	if unproven {
+		slices.Reverse(known) // The first of equals is kept.
+	}
 	unfitness := func(w *worker) int {
 		if p.gone(w) {
 			return nearnessLimit
@@ -30,7 +34,7 @@ func (p *Placer) secondTo(first *worker, r *room) *worker {
 	fittest := func(workers ...*worker) *worker {
 		return slices.MinFunc(workers, func(a, b *worker) int { return cmp.Compare(unfitness(a), unfitness(b)) })
 	}
-	kept, firstIsNew := fittest(known...), first != r.standby && first != r.second
+	kept, firstIsNew := fittest(known...), first != r.second && (first != r.standby || unproven)
 	if firstIsNew { //mutant:keep-a-standby
 		return kept
 	}

@@ -168,3 +168,17 @@ func TestAZoneThatIsLostJustAfterAnothersReturnGoesToItsStandbys(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoChangesInQuickSuccessionKeepTheStandbyThatClientsKnow(t *testing.T) {
+	f := newFleet(t, 5)
+	f.populate(1, 10)
+	r := f.rooms["room-0"]
+	known := r.standby
+	strangers := slices.DeleteFunc(slices.Clone(f.workers), func(w *worker) bool { return w == r.owner || w == r.standby || w == r.second })
+	for _, w := range strangers {
+		f.setStandby(r, w)
+		if r.second != known {
+			t.Fatalf("the second standby is worker %d, and clients know %d", r.second.ID, known.ID)
+		}
+	}
+}

@@ -120,6 +120,9 @@ func (a *controlledICE) receive(from netip.AddrPort, m *stun.Message) {
 	if i < 0 {
 		return
 	}
+	if m.Contains(ice.AttrTakenOver) {
+		t.c.w.Seen[takeoversAnnounced]++
+	}
 	answer := []stun.Setter{m, stun.BindingSuccess}
 	if ssrcsChanged, found := m.Attributes.Get(ice.AttrSSRCs); found && a.confirms {
 		answer = append(answer, ice.Confirm{SSRCs: ice.ParseSSRCs(ssrcsChanged.Value), Sequence: t.announced})
@@ -143,7 +146,10 @@ func (a *controlledICE) receive(from netip.AddrPort, m *stun.Message) {
 	}
 }
 
-const movesWithoutSignalling = "clients that moved before they were told"
+const (
+	movesWithoutSignalling = "clients that moved before they were told"
+	takeoversAnnounced     = "checks that told of a takeover"
+)
 
 // nominationIn returns the value of a nomination, or 0 for any other message.
 func nominationIn(m *stun.Message) uint32 {

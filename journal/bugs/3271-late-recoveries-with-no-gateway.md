@@ -1,4 +1,4 @@
-# 3271: media came back late with no gateway, and a stop took over 20 s (open)
+# 3271: media came back late with no gateway, and a stop took over 20 s (the stop is open)
 
 **Found by** ten full audits, five at a time on six cores each. No core stood still at any of these findings. No check of loss, order or indexes broke in any run.
 
@@ -24,8 +24,14 @@ Each came at a worker's failure while every gateway was down, and media returned
 | 3401386571 | The successor had restarted 8 s before, and 2 s before the gateways died. It had prepared the rooms, but had no path to anybody in two of them |
 | 1494563969 | The failed worker had restarted 6 s before, and its neighbour had just been cut off from the clients |
 
-**The cause is not traced.** In each, the rooms' standbys had probably changed in the last seconds. We suspect that their clients had not yet learnt of the new one, or not paired with it.
-The next step is to play a restart, the loss of the gateways and a crash in the seeded simulation, with 0 to 10 s between them. There is no test.
+**Cause.** In each, the rooms' standbys had changed in the last seconds. We played a worker's kill, drain or stall, the loss of the gateways and two crashes in the seeded simulation, with 0.2 to 10 s between them.
+Of 108 schedules, 28 left people dark. In all of those the crash came within 1.2 s of the loss of the owner or its standby, when the room had no standby that its clients knew.
+The audit's longer intervals fit a second cause, which that simulation does not model: its gateways are often paused, and real clients then [ignored the routes in their media](4601-a-frozen-gateway-hid-the-next-standby.md).
+Neither is proved for the three runs above, since a seed does not repeat their timing.
+
+**Fix.** A room has [two standbys](../two-standbys.md), and clients take those of any posted route. [Worn keys](3200-worn-keys-while-no-gateway-ran.md) are a bug of their own.
+
+**Test.** `seeded.TestACrashSoonAfterARestartNeedsNoGateway` has the 108 schedules. An audit of 17 plays, in which nine take all gateways away just after another fault, had no late recovery.
 
 ## The slow stop
 

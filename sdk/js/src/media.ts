@@ -97,9 +97,9 @@ export class Media {
     return performance.now() - this.#heardAt < idleIntervalMs * (this.covered ? 2 : 1) + reachIntervalMs;
   }
 
-  /** A standby could nominate the browser with no gateway. */
+  /** A standby could nominate the browser with no gateway, and nothing suggests that its time for that has passed. */
   get covered(): boolean {
-    return !!this.peer?.steering.hasStandby;
+    return !!this.peer?.steering.hasStandby && !this.#reach.judge.heardOnlyStandby;
   }
 
   attached(epoch: bigint, seamless: boolean, resumed: boolean): void {

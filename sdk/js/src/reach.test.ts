@@ -16,6 +16,23 @@ test("an unanswered check counts as losing the worker", () => {
   }
 });
 
+// Bug 4600.
+test("a standby's check shows that the worker's silence is no stall of the browser's own network", () => {
+  const reach = new Reach();
+  const timeline = [
+    [0, 10, 1, false],
+    [200, 10, 2, false], // It may have left together with the worker's last packet.
+    [600, 10, 2, false],
+    [800, 10, 3, true],
+    [2000, 10, 3, true],
+    [2200, 11, 3, false],
+  ] as const;
+  for (const [now, heard, standbyChecks, only] of timeline) {
+    reach.lost({ heard, standbyChecks, checksSent: 1, videoPacketsSent: 0, down: false }, now);
+    expect(reach.heardOnlyStandby, `at ${now}`).toBe(only);
+  }
+});
+
 test("a check that is only as late as the pongs does not count", () => {
   const [reach, traffic] = [new Reach(), { heard: 10, videoPacketsSent: 0, down: false }];
   reach.lost({ ...traffic, checksSent: 1 }, 0);

@@ -12,6 +12,8 @@ export interface Traffic {
   readonly videoPacketsSent: number;
   /** The browser itself says that its checks fail. Firefox does not count them. */
   readonly down: boolean;
+  /** The checks that have come from other workers. Firefox does not count them either. */
+  readonly standbyChecks?: number;
 }
 
 /**
@@ -22,6 +24,9 @@ export interface Traffic {
 export class Reach {
   /** When anything was last found to have come from the worker. */
   heardAt = 0;
+  /** A standby has checked the browser since the worker fell silent. Each does so after a takeover, which may have passed this browser by. */
+  heardOnlyStandby = false;
+  #standbyChecks = 0;
   #last: Traffic | undefined;
   #askedAt: number | undefined;
   /** When the packets of the probe that was asked for could first come, and by when they should have. */
@@ -49,16 +54,19 @@ export class Reach {
 
   /** `lagSince` says how late pongs have been. A queue on the page's own network holds up those as well, and no other worker would cure it. */
   lost(traffic: Traffic, now: number, lagSince: (at: number) => number = () => 0): boolean {
-    const last = this.#last;
+    const [last, { standbyChecks = 0 }] = [this.#last, traffic];
     // The counts fall when a restart replaces a pair.
     if (traffic.heard !== last?.heard) this.#last = traffic;
     if (!last || traffic.heard > last.heard) {
       [this.heardAt, this.#askedAt, this.#probe] = [now, undefined, undefined];
+      this.heardOnlyStandby = false;
     } else {
+      this.heardOnlyStandby ||= standbyChecks > this.#standbyChecks && now - this.heardAt >= silenceMs;
       const filming = traffic.videoPacketsSent > last.videoPacketsSent + fewPackets;
       const asked = traffic.down || filming || traffic.checksSent > last.checksSent;
       this.#askedAt = asked ? (this.#askedAt ?? now) : undefined;
     }
+    this.#standbyChecks = standbyChecks;
     if (this.#probe && now >= this.#probe.due) return true;
     if (this.#askedAt === undefined || now - this.#askedAt < silenceMs) return false;
     return now - this.#askedAt >= Math.max(lostAfterMs, lagSince(this.#askedAt) + silenceMs);
@@ -92,7 +100,10 @@ export function readTraffic(
   const videoPacketsSent = ([...stats.values()] as RTCOutboundRtpStreamStats[])
     .filter(({ type, kind }) => type === "outbound-rtp" && kind === "video" && pairs.length)
     .reduce((sum, { packetsSent = 0 }) => sum + packetsSent, 0);
-  return { heard, checksSent, videoPacketsSent, down };
+  const standbyChecks = all
+    .filter((each) => each.type === "candidate-pair" && !pairs.includes(each))
+    .reduce((sum, { requestsReceived = 0 }) => sum + requestsReceived, 0);
+  return { heard, checksSent, videoPacketsSent, down, standbyChecks };
 }
 
 function selectedPair(stats: ReadonlyMap<string, unknown>): RTCIceCandidatePairStats | undefined {

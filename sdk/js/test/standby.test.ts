@@ -118,6 +118,20 @@ test.each([0, 1])("nor does a kill of the owner together with standby %i", async
   cutSignalling(false);
 });
 
+// Bug 4601. Somebody whose media flows does not notice for seconds that her gateway has frozen.
+test("a new first standby is checked behind a frozen gateway", async () => {
+  await bothStandbys();
+  const spares = ["w1", "w2", "w3"].filter((each) => each !== owner());
+  const pairs = () => both(async (browser) => [...(await browser.standbys()).values()]);
+  const before = (await pairs()).flat();
+  cutSignalling(true);
+  [struck = 0] = await Promise.all(spares.map((each) => rig.cluster.dev.fault("kill", each, 1)));
+  const renewed = async () => (await pairs()).every((ids) => ids.some((id) => !before.includes(id)));
+  await expect.poll(renewed).toBe(true);
+  expectWithin(5000, Date.now() - struck, "the wait for a pair to the next standby");
+  cutSignalling(false);
+});
+
 test("a pause needs none either, and the zombie wins nobody back", async () => {
   cutSignalling(true);
   const told = await strike("pause", 1500);
