@@ -170,7 +170,7 @@ func routeWith(epoch, first, second uint64) *signalpb.Route {
 
 // checked returns the workers, of those of some epochs, that the client checks within the time that it may take.
 func (r *rig) checked(epochs ...uint64) []uint64 {
-	time.Sleep(standbyRetry)
+	time.Sleep(secondSpread)
 	sent := r.takeDatagrams(stun.IsMessage)
 	return slices.DeleteFunc(epochs, func(epoch uint64) bool {
 		return !slices.ContainsFunc(sent, func(d sentDatagram) bool { return d.to == workerOf(epoch) })
@@ -229,10 +229,10 @@ func TestAClientThatMissedATakeoverLeavesASilentGatewayAtOnce(t *testing.T) {
 			inCall(t, func(r *rig) {
 				r.nameBothStandbys()
 				r.sendRTCP(&rtcp.ReceiverReport{SSRC: audioSSRC})
-				r.step(func(time.Duration) { r.transport.ice.checkAt = 0 })
 				if c.nominated {
 					r.nominate(2, workerOf(2))
 				}
+				r.step(func(time.Duration) { r.transport.ice.checkAt = 0 }) // An unanswered routine check would bring a ping too.
 				first, before := r.conn(), r.tally()
 				r.set(true, 0)
 				r.checkFrom(workerOf(3), stun.RawAttribute{Type: wire.AttrTakenOver, Value: binary.BigEndian.AppendUint64(nil, 2)})
