@@ -244,3 +244,16 @@ func TestAClientThatMissedATakeoverLeavesASilentGatewayAtOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestAMissedTakeoverEndsTheWaitToDial(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.nameBothStandbys()
+		dialled := r.crashLargeGateway()
+		r.tally()
+		r.checkFrom(workerOf(3), stun.RawAttribute{Type: wire.AttrTakenOver, Value: binary.BigEndian.AppendUint64(nil, 2)})
+		time.Sleep(time.Millisecond)
+		if !dialled() {
+			r.t.Error("it waits, though only a gateway can lead it to its owner")
+		}
+	})
+}

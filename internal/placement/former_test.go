@@ -40,8 +40,10 @@ func TestARoomIsNeverWithoutAStandbyInAnotherZoneAfterADrain(t *testing.T) {
 	old.stopping = true
 	f.until(func() bool {
 		for _, move := range f.moves {
-			if standby := f.standbys[move.Room].member; standby == nil || standby.hello.Zone == f.owners[move.Room].hello.Zone {
-				t.Fatalf("%s has moved, and has the standby %+v", move.Room, standby)
+			for _, standby := range []*member{f.standbys[move.Room].member, f.seconds[move.Room].member} {
+				if standby == nil || standby.hello.Zone == f.owners[move.Room].hello.Zone {
+					t.Fatalf("%s has moved, and has the standby %+v", move.Room, standby)
+				}
 			}
 		}
 		return f.roomsOn(old) == 0

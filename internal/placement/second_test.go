@@ -23,7 +23,7 @@ func TestARoomHasAStandbySoonAfterATakeover(t *testing.T) {
 	}
 	exposed := 0
 	for _, move := range f.moves {
-		if f.standbys[move.Room].member == nil {
+		if standby := f.standbys[move.Room].member; standby == nil || standby == f.owners[move.Room] {
 			exposed++
 		}
 	}
@@ -180,5 +180,16 @@ func TestTwoChangesInQuickSuccessionKeepTheStandbyThatClientsKnow(t *testing.T) 
 		if r.second != known {
 			t.Fatalf("the second standby is worker %d, and clients know %d", r.second.ID, known.ID)
 		}
+	}
+}
+
+func TestStandbysThatDrainTogetherAreReplacedOneAtATime(t *testing.T) {
+	f := newFleet(t, 5)
+	f.populate(1, 10)
+	first, second := f.standbys["room-0"].member, f.seconds["room-0"].member
+	first.stopping, second.stopping = true, true
+	f.until(func() bool { return !f.seconds["room-0"].stopping })
+	if named := f.standbys["room-0"]; named.stopping || f.time.Sub(named.since) < standbyLead {
+		t.Errorf("the second was replaced %v after the first", f.time.Sub(named.since))
 	}
 }

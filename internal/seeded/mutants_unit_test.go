@@ -136,7 +136,7 @@ var unitMutants = []struct {
 	{"the second standby takes over", "placement", "TestAZoneThatIsLostAtAnyMomentOfADrainSendsEveryRoomToAWorkerWithPairs", edits{mutate.Skip("second-takes-over")}},
 	{"it does while the first is new", "placement", "TestATakeoverAvoidsAStandbyThatClientsHaveOnlyJustBeenToldOf", edits{mutate.False("second-preferred")}},
 	{"it moves up at a claim", "placement", "TestARoomHasAStandbySoonAfterATakeover", edits{mutate.Skip("promote-second")}},
-	{"a move keeps one standby", "placement", "TestClientsHaveAPairOutsideTheirOwnersZoneThroughoutAMove", edits{mutate.False("keep-a-standby")}},
+	{"a move keeps one standby", "placement", "TestStandbysThatDrainTogetherAreReplacedOneAtATime", edits{mutate.False("keep-a-standby")}},
 	{"a new leader knows second standbys", "store/lead", "TestANewLeaderKnowsTheFormerStandby", edits{mutate.Skip("recall-second")}},
 	{"a standby that drains takes over", "placement", "TestACrashGoesToAStandbyThatHasJustBegunToDrain", edits{mutate.False("draining-standby")}},
 	{"a small fleet is slow to quarantine", "placement", "TestUnluckyRoomsNeverWait", edits{mutate.Skip("small-fleet-bias")}},

@@ -162,6 +162,9 @@ func TestTheNewsOfAStandbyOvertakesTheAssign(t *testing.T) {
 		w.Run(2900 * ms)
 		w.Require(r.running() == nil && r.Standby() != nil, "schedule", "the Assign came first")
 		w.Run(3 * second)
+		for _, c := range r.Clients { // Their pairs to the second standby would outlast the next crash by themselves.
+			w.Require(c.transport.route.Standby != 0, "P6", "%s has not been told of the standby", c.name)
+		}
 		r.crashUnannounced()
 	})
 }
