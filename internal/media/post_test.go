@@ -59,3 +59,20 @@ func TestARouteGoesOnNoSSRCThatItsClientHasLeft(t *testing.T) {
 		t.Errorf("a route came on the left SSRC %d, after one on %d", left[0], fresh[0])
 	}
 }
+
+// Her resume has come, and her confirmation is held up.
+func TestARouteGoesOnNoSSRCThatAResumeHasShownToBeLeft(t *testing.T) {
+	s := newStudio(t)
+	listener := s.join(0)
+	s.wait(time.Second)
+	logged, _ := listener.member.SSRCs()
+	s.storeDown, listener.mute = true, true
+	s.crash(100 * ms)
+	listener.member.ChangeSSRCsPast([]uint32{logged[0] + 100})
+	clear(listener.got)
+	listener.member.Post([]byte("route"), s.now)
+	s.wait(20 * ms)
+	if listener.got[logged[0]] != nil || listener.got[logged[1]] == nil {
+		t.Errorf("the left SSRC has had %v, and the next slot's %v", listener.got[logged[0]], listener.got[logged[1]])
+	}
+}

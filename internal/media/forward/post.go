@@ -7,15 +7,17 @@ import (
 )
 
 // Post sends a message for the client itself, as a packet of track 0. A page can read nothing else that a worker sends.
-// It goes on every talker slot, since the client may have left all but one of their SSRCs.
+// The client may have left all but one of the talker slots' SSRCs, so it goes on each that she is not known to have left.
 func (m *Member) Post(message []byte, now time.Duration) {
 	if !m.live {
 		return
 	}
 	for number := range speaker.TalkerSlots {
-		if s := m.slots.talker(number); s.unexpected {
+		switch s := m.slots.talker(number); {
+		case s.left:
+		case s.unexpected:
 			s.postUnnumbered(message, now)
-		} else {
+		default:
 			s.post(message, now)
 		}
 	}
