@@ -23,6 +23,14 @@ func (s *State) FailedOwners() []*logpb.Predecessor {
 	return slices.DeleteFunc(slices.Clone(s.predecessors), (*logpb.Predecessor).GetHandingOver)
 }
 
+// CrashBefore returns when the owner before the present one took the room over from another that had crashed, or 0 if it did not.
+func (s *State) CrashBefore() time.Duration {
+	if n := len(s.predecessors); n >= 2 && !s.predecessors[n-2].HandingOver {
+		return time.Duration(s.predecessors[n-2].ReplacedUs) * time.Microsecond
+	}
+	return 0
+}
+
 func (all predecessors) after(claim *logpb.Claim) (kept predecessors) {
 	orderly := claim.Cause == logpb.Claim_CAUSE_DRAINED || claim.Previous.GetId() == claim.Owner.GetId()
 	for _, p := range all {

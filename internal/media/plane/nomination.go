@@ -14,7 +14,7 @@ type Takeover struct {
 	Claimed time.Duration
 	// Proof shows that earlier owners were replaced. Only a crash has one.
 	Proof []byte
-	// AfterOutage says that a store outage has only just ended, and Uninformed that this worker is too new to know whether one has.
+	// AfterOutage says that a store outage has only just ended, and Uninformed that this worker cannot know whether the last owner met one.
 	AfterOutage, Uninformed bool
 }
 

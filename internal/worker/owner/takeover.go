@@ -82,7 +82,10 @@ func (o *Owner) arrival() plane.Takeover {
 	if arrival.Proof != nil {
 		crashed := arrival.Claimed - time.Duration(o.claim.SilenceUs)*time.Microsecond - o.offset
 		known := o.claim.SilenceUs != 0 && o.claim.OutageUs == 0
-		arrival.Uninformed = outages.mayHaveMissed(started, crashed, known, now)
+		// The last owner may have changed SSRCs at its own takeover, for an outage that only it knew of.
+		lastTakeover := o.state.CrashBefore()
+		unlogged := lastTakeover != 0 && crashed < lastTakeover-o.offset+checkpointSpan
+		arrival.Uninformed = unlogged || outages.mayHaveMissed(started, crashed, known, now)
 	}
 	return arrival
 }
