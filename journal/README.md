@@ -141,7 +141,7 @@ These are the decisions that the rest builds on, in the order in which to read t
 - [Joins in a rush](rushes.md)
 - [A stall must not become a jam](jams.md)
 - [Links on demand, with a few witnesses for each worker](witnesses.md)
-- [Cells](cells.md), [requests on a shared grid](request-grid.md), [one whole cell on one machine](one-cell.md), and [planted gaps](planted-gaps.md)
+- [Cells](cells.md), [requests on a shared grid](request-grid.md), [a change, hop by hop](hops.md), [one whole cell on one machine](one-cell.md), and [planted gaps](planted-gaps.md)
 - [Room for three times the busiest hour](three-times.md)
 - [Who loses what when a loop falls behind](shedding.md)
 - [Sharing a link among rooms](links.md)

@@ -2,10 +2,10 @@
 
 **The problem.** A person changes something every 3 s, so a worker with 2,000 people gets 670 requests a second, nearly each in a packet of its own. Waking up, writing to the store and answering cost more than deciding does.
 
-**The decision.** A gateway with 1,000 clients or more holds a request until the next multiple of 20 ms on its wall clock. Joins, resumes, confirmations and repeated requests do not wait, and take along what does. Every request is still logged before it is acknowledged.
-Clocks that differ cost only some of the gain. A small gateway holds nothing, since few of its requests would share a step, and a client that makes one after another would get only 50 a second.
+**The decision.** A gateway with 1,000 clients or more holds a request until the next multiple of 10 ms on its wall clock. Joins, resumes, confirmations and repeated requests do not wait, and take along what does. Every request is still logged before it is acknowledged.
+Clocks that differ cost only some of the gain. A small gateway holds nothing, since few of its requests would share a step, and a client that makes one after another would get only 100 a second.
 
-**Measured** with 7,870 people without media, on 4 workers and 6 gateways, which is a cell's 330 people a link. Four shared cores played the three builds in turn, for 12 s each. The figures are CPU-seconds, and milliseconds.
+**Measured** at a step of 20 ms, which [was later halved](hops.md#the-grid), with 7,870 people without media, on 4 workers and 6 gateways, which is a cell's 330 people a link. Four shared cores played the three builds in turn, for 12 s each. The figures are CPU-seconds, and milliseconds.
 
 | | Workers | Gateways | Store | Ack p50 / p99 |
 | --- | --- | --- | --- | --- |

@@ -25,6 +25,7 @@ A resume was also dearer than it need be. It took 12 packets at the client and a
 | Before | 3,252, 3,564, 3,654 | 6,031, 6,414, 6,794 | 0.8, 0.9, 0.9 | 176, 184, 188 | 6,628, 6,233, 6,071 | 8,103, 9,716, 10,075 |
 | All but the later report | 850, 813, 928 | 1,812, 1,829, 1,855 | 0.1, 0.2, 0.2 | 113, 117, 118 | 679, 547, 433 | 1,735, 1,695, 2,051 |
 | All, with that report at a random time within the beat | 604, 428, 423 | 1,280, 968, 944 | 0.2, 0.1, 0.1 | 109, 104, 104 | 0, 0, 0 | 780, 478, 465 |
+| **All, as committed,** later and on a busier machine | 631, 545, 760 | 1,568, 1,351, 1,711 | 0.2, 0.1, 0.2 | 113, 108, 116 | 193, 116, 445 | 1,213, 781, 1,654 |
 
 The parts were first tried as switches in a throwaway build, once each, with a spread of 1.5 s.
 
@@ -45,6 +46,10 @@ After a takeover, the quality of somebody without media is unknown for up to 9 s
 
 **Tried, and not kept.** Twice the patience for dials gave 440 ms against 505, and would double the wait behind a frozen gateway. A ping only after 1.2 s of an unanswered request saved most of the remaining retransmissions,
 but finds a frozen gateway 0.9 s later. Slower accepts were not built: the SYN, its acknowledgement and the upgrade come at any pace, and a dial that waits draws another.
+
+**The jam has moved, and is not gone.** At 3.5 times the calm rate the fixed build has an ack p99 of 4.3 to 5.0 s, and is calm after 10 s. At 2.8 times it is still jammed after 11 s, and one or two rooms move needlessly.
+At 3.5 times, a spread three times as long gave 2.2 s. A ping after 0.9 s with a shorter wait gave 6.2, or 3.4 if a late answer also made the client patient. Each was one run, and none was kept.
+Most of what is left is the changes themselves, TCP's repeats of them, and the takeover's routes. So a gateway's network needs over four times its calm rate.
 
 **A wrong guess.** We expected the repeated dials to be the cause, since they were a quarter of the packets. They follow the jam, and patience alone cured little.
 A frozen zone never jammed this rig, because its clients find out one by one.
