@@ -15,7 +15,10 @@ import (
 )
 
 // delegated is the session of a client with no WebSocket.
-type delegated struct{ client *client }
+type delegated struct {
+	client    *client
+	recipient session.Client
+}
 
 // opener opens sessions on behalf of an HTTP request, under the same checks and limits as a connection's.
 func (g *gateway) opener(r *http.Request) delegate.Opener {
@@ -34,7 +37,7 @@ func (g *gateway) opener(r *http.Request) delegate.Opener {
 		if problem != nil {
 			g.connections.doubt(c.conn)
 		}
-		return delegated{c}, problem
+		return delegated{c, recipient}, problem
 	}
 }
 
@@ -48,11 +51,15 @@ func sinceRequest(r *http.Request) time.Duration {
 	return 0
 }
 
+// Send refuses app messages while the room is congested. Each call may have 192 KiB of them under way, and a large room's would close the link.
 func (d delegated) Send(m *signalpb.ClientMessage) {
-	c, r := d.client, d.client.room.Load()
-	if m.GetLossy() != nil {
+	c, r, request := d.client, d.client.room.Load(), m.GetRequest()
+	switch refusable := request.GetChange().GetMessage() != nil && !request.GetRetry(); {
+	case m.GetLossy() != nil:
 		c.admitLossy(r, m)
-	} else {
+	case refusable && r.congested():
+		refuseCongested(d.recipient, request)
+	default:
 		r.postMessage(proto.Size(m), func(time.Time, *session.Room) { c.session.Receive(m) })
 	}
 }

@@ -78,7 +78,7 @@ func (c *client) admit(r *localRoom, m *signalpb.ClientMessage, size int) (pause
 	case !refusable && r.congested():
 		return congestionPause
 	case refusable && r.turns.full():
-		c.refuseCongested(request)
+		refuseCongested(c, request)
 		return 0
 	}
 	pause = c.sender.delay(time.Now(), size)
@@ -86,7 +86,7 @@ func (c *client) admit(r *localRoom, m *signalpb.ClientMessage, size int) (pause
 	case pause == 0:
 		r.postMessage(size, func(time.Time, *session.Room) {
 			if refusable && c.session.Congested() {
-				c.refuseCongested(request)
+				refuseCongested(c, request)
 			} else {
 				c.session.Receive(m)
 			}
@@ -100,7 +100,7 @@ func (c *client) admit(r *localRoom, m *signalpb.ClientMessage, size int) (pause
 	return 0
 }
 
-func (c *client) refuseCongested(request *signalpb.Request) {
+func refuseCongested(c session.Client, request *signalpb.Request) {
 	requestsLinkFull.Inc()
 	reason := session.Failure(signalpb.Error_CODE_UNAVAILABLE, "the room is sending more than its worker can take")
 	c.Refuse(&signalpb.Refusal{Counter: request.GetCounter(), Error: reason})
