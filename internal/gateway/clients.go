@@ -61,7 +61,7 @@ func (cs *clients) sweep(ctx context.Context, backlog backlog, livekit *rtc.Serv
 		select {
 		case <-time.After(socket.SweepEvery):
 			cs.senders.forget(time.Now())
-			_, delay := backlog()
+			delay := backlog().Longest
 			for _, c := range cs.all() {
 				c.sweep(delay)
 			}

@@ -19,9 +19,9 @@ func RunBehind(ctx context.Context, cfg Config, extra, longTurn *atomic.Int64) e
 		}
 		n.dialer = slowDialer{n.dialer, longTurn}
 		actual := n.backlog
-		n.backlog = func() (int, time.Duration) {
-			waiting, delay := actual()
-			return waiting, delay + time.Duration(extra.Load())
+		n.backlog = func() tick.Backlog {
+			b, more := actual(), time.Duration(extra.Load())
+			return tick.Backlog{Waiting: b.Waiting, Longest: b.Longest + more, General: b.General + more}
 		}
 		return n, err
 	})

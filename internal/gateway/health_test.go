@@ -3,12 +3,14 @@ package gateway
 import (
 	"testing"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/tick"
 )
 
 func TestAPauseNeitherBeginsNorEndsAnOverload(t *testing.T) {
 	now := time.Now()
 	w := &watch{g: new(gateway), keptUp: now}
-	w.g.backlog = func() (int, time.Duration) { return 1000, overloadedAt }
+	w.g.backlog = func() tick.Backlog { return tick.Backlog{Waiting: 1000, Longest: overloadedAt, General: overloadedAt} }
 	measure := func(judging bool) bool {
 		now = now.Add(overloadedAfter)
 		w.measureBacklog(now, judging)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"time"
 
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/tcp"
@@ -20,13 +19,12 @@ type network struct {
 	task     func(group string, serve func()) (wake func())
 }
 
-// backlog returns how many connections wait to be served, and about how long they have.
-type backlog func() (waiting int, delay time.Duration)
+type backlog func() tick.Backlog
 
 func openNetwork(ctx context.Context, listener net.Listener) (network, error) {
 	sockets, ok := listener.(*net.TCPListener)
 	if !ok { // A network in memory has no sockets to poll.
-		idle := func() (int, time.Duration) { return 0, 0 }
+		idle := func() tick.Backlog { return tick.Backlog{} }
 		return network{tick.Unpolled(listener), tick.UnpolledDialer{Inner: link.DialerOf(ctx)}, idle, tick.UnpolledTask}, nil
 	}
 	if err := errors.Join(tcp.LimitSegments(sockets), tcp.LimitUnsent(sockets), tcp.AnswerInPlaceOfAcks(sockets)); err != nil {

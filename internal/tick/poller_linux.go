@@ -65,10 +65,8 @@ func Start(ctx context.Context) (*Poller, error) {
 	return p, nil
 }
 
-// Backlog returns how many connections wait to be served, and about how long the prompt ones have.
-func (p *Poller) Backlog() (waiting int, delay time.Duration) {
-	return p.queue.backlog(Prompt, time.Now())
-}
+// Backlog counts all connections that wait to be served, and times the prompt ones.
+func (p *Poller) Backlog() Backlog { return p.queue.backlog(Prompt, time.Now()) }
 
 // Task returns a function that has serve called in a turn like that of a connection in a group. Any goroutine may call it.
 func (p *Poller) Task(group string, serve func()) (wake func()) {
@@ -81,11 +79,8 @@ type task func()
 
 func (t task) serve() { t() }
 
-// delay returns about how long the jobs of a line have waited.
-func (p *Poller) delay(line Priority, now time.Time) time.Duration {
-	_, delay := p.queue.backlog(line, now)
-	return delay
-}
+// urgentWait returns how long the first urgent job has waited.
+func (p *Poller) urgentWait(now time.Time) time.Duration { return p.queue.backlog(Urgent, now).Longest }
 
 func (p *Poller) run(ctx context.Context) {
 	defer p.stop()
@@ -125,11 +120,11 @@ func (p *Poller) run(ctx context.Context) {
 // allowAccepts lets new connections in at full pace only while those that are open are served on time,
 // and hardly at all while media waits.
 func (p *Poller) allowAccepts(now time.Time) {
-	if p.delay(Urgent, now) > mediaHeldUp && now.Sub(p.granted) < longestPause {
+	if p.urgentWait(now) > mediaHeldUp && now.Sub(p.granted) < longestPause {
 		return
 	}
 	allowed := cap(p.accepts)
-	if max(p.delay(Urgent, now), p.delay(Prompt, now)) > onTime {
+	if max(p.urgentWait(now), p.queue.backlog(Prompt, now).General) > onTime {
 		// A starved process may come here less often than it should accept.
 		allowed = min(int(now.Sub(p.granted)/acceptAtLeastEvery), acceptsPerCore)
 		if allowed <= 0 {
@@ -155,7 +150,7 @@ func (p *Poller) accept(from net.Listener) (net.Conn, error) {
 		if waited && hungUp(accepted) {
 			_ = accepted.Close()
 			// Thousands of these may be next, and together they cost as much as a takeover.
-			if !paused && p.delay(Urgent, time.Now()) > mediaHeldUp {
+			if !paused && p.urgentWait(time.Now()) > mediaHeldUp {
 				paused = true
 				p.awaitAccept()
 			}

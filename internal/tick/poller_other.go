@@ -5,7 +5,6 @@ package tick
 import (
 	"context"
 	"net"
-	"time"
 )
 
 // Poller leaves connections to the runtime on this system.
@@ -15,7 +14,7 @@ type Poller struct{}
 func Start(context.Context) (*Poller, error) { return new(Poller), nil }
 
 // Backlog reports nothing, as the runtime's queue cannot be seen.
-func (*Poller) Backlog() (waiting int, delay time.Duration) { return 0, 0 }
+func (*Poller) Backlog() Backlog { return Backlog{} }
 
 // Task is UnpolledTask.
 func (*Poller) Task(group string, serve func()) (wake func()) { return UnpolledTask(group, serve) }

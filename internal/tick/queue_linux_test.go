@@ -1,10 +1,12 @@
 package tick
 
 import (
+	"fmt"
 	"io"
 	"maps"
 	"net"
 	"net/netip"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -83,7 +85,7 @@ func TestOnlyAClientsFirstMessageIsUrgent(t *testing.T) {
 	c := newConn(p, -1, netip.AddrPort{}, netip.AddrPort{}, true)
 	c.Drive(func() {})
 	for turn, want := range []Priority{Urgent, Urgent, Prompt} {
-		if p.queue.lines[want].first != &c.job {
+		if p.queue.lines[want].all.first != &c.job {
 			t.Errorf("turn %d has priority %d, want %d", turn, c.job.priority, want)
 		}
 		serveAll(p.queue)
@@ -240,39 +242,63 @@ func TestSlowJobsDoNotKeepThePollerFromPolling(t *testing.T) {
 	})
 }
 
+// waitIn has some jobs of a group wait. Each calls served in its turn.
+func waitIn(q *queue, group string, count int, served func(*job)) (jobs []*job) {
+	for range count {
+		j := new(job)
+		j.server = serveFunc(func() { served(j) })
+		q.join(j, group)
+		q.add(j, Prompt)
+		jobs = append(jobs, j)
+	}
+	return jobs
+}
+
 // Bug 4101.
-func TestAGroupGetsNoMoreTurnsThanAJobOnItsOwn(t *testing.T) {
+func TestASmallGroupDoesNotWaitForALargeOne(t *testing.T) {
 	q, order := stopped(), ""
-	jobs := map[rune]*job{}
-	for group, names := range map[string]string{"large": "abcde", "small": "12"} {
-		for _, name := range names {
-			jobs[name] = &job{server: serveFunc(func() { order += string(name) })}
-			q.join(jobs[name], group)
-		}
-	}
-	jobs['X'] = &job{server: serveFunc(func() { order += "X" })}
-	for _, name := range "abcde12X" {
-		q.add(jobs[name], Prompt)
-	}
-	q.add(jobs['d'], Urgent)
-	q.join(jobs['e'], "another")
+	large := waitIn(q, "large", 10, func(*job) { order += "L" })
+	waitIn(q, "small", 2, func(*job) { order += "s" })
+	q.add(large[4], Bulk)
+	q.add(large[5], Urgent)
+	q.join(large[6], "another")
 	serveAll(q)
-	if order != "da1Xeb2c" || q.waiting+len(q.behind) != 0 {
-		t.Errorf("they ran in the order %s, and left %d jobs and %d places", order, q.waiting, len(q.behind))
+	if left := q.waiting + len(q.lines[Prompt].behind) + q.lines[Prompt].round.length; strings.LastIndex(order, "s") > 7 || len(order) != 12 || left != 0 {
+		t.Errorf("they ran in the order %s, and left %d behind", order, left)
+	}
+}
+
+// Bug 4663.
+func TestManySmallGroupsDoNotStarveALargeOne(t *testing.T) {
+	const small, large = 100, 300
+	q, unserved, turns := stopped(), large, 0
+	for i := range small {
+		waitIn(q, fmt.Sprint(i), 1, func(j *job) {
+			turns++
+			if unserved > 0 {
+				q.add(j, Prompt)
+			}
+		})
+	}
+	waitIn(q, "large", large, func(*job) { unserved-- })
+	serveAll(q)
+	if turns > 2*(small+large) {
+		t.Errorf("the large group's round took %d turns of the others", turns)
 	}
 }
 
 func TestOneGroupsBacklogIsNotThePollers(t *testing.T) {
-	q := stopped()
-	later := time.Now().Add(time.Minute)
-	for i, group := range []string{"first", "second"} {
-		for range 2 {
-			j := new(job)
-			q.join(j, group)
-			q.add(j, Prompt)
-		}
-		if _, delay := q.backlog(Prompt, later); (delay > 0) != (i > 0) {
-			t.Errorf("with %d groups behind, the delay is %v", i+1, delay)
-		}
+	q, later := stopped(), time.Now().Add(time.Minute)
+	waitIn(q, "large", 10, nil)
+	if b := q.backlog(Prompt, later); b.General != 0 || b.Longest == 0 {
+		t.Errorf("with one group behind, the backlog is %+v", b)
+	}
+	waitIn(q, "small", 1, nil)[0].since = later.Add(-time.Millisecond)
+	if b := q.backlog(Prompt, later); b.General != time.Millisecond {
+		t.Errorf("with another that has waited a millisecond, the backlog is %+v", b)
+	}
+	waitIn(q, "second", 10, nil)
+	if b := q.backlog(Prompt, later); b.General != b.Longest {
+		t.Errorf("with two groups behind, the backlog is %+v", b)
 	}
 }

@@ -37,7 +37,7 @@ type Stream interface {
 	Flush() (done bool, err error)
 	// Wake has serve called. Any goroutine may call it.
 	Wake(Priority)
-	// Join has the stream share its turns with the others of a group. When turns are short, all groups get equally many.
+	// Join has the stream share its turns with the others of a group. When turns are short, half of them go to all groups equally.
 	Join(group string)
 	// Ration has Read return ErrWouldBlock after some more bytes, of which Unspent says how many are left.
 	// No turn follows for the input that this leaves unread. It bounds the work of TLS over the
@@ -81,6 +81,14 @@ const (
 	// Bulk gets one turn for every three of Prompt's.
 	Bulk
 )
+
+// Backlog describes the streams that wait to be served.
+type Backlog struct {
+	Waiting int
+	// Longest is the wait of the first. General is the same, unless most of the line is of its group, which then
+	// delays hardly anybody else. In that case it is about the longest wait of the other groups.
+	Longest, General time.Duration
+}
 
 // ErrWouldBlock is temporary, which makes crypto/tls keep its place in a record.
 var ErrWouldBlock net.Error = wouldBlock{}
