@@ -12,3 +12,17 @@ That is the [stated limit](../../docs/limits.md). Our own clients then make a ha
 **Tests.** `TestACallOutlastsItsKeys` runs Chromium and `rtc-node`, and `livekit/rtc/renewal_test.go` has the orders of events. The simulated phone now restarts DTLS and SCTP as those do, and repeats packets as the Android SDK does.
 
 **Left.** Firefox and the Go SDK still join again. So does a client that loses a reliable packet in the renewal and cannot repeat it.
+
+## The packets in flight
+
+What she sends between the owner's crash and the renewal waits in her SCTP, and the restart empties that. `livekit-client` keeps a copy only until `bufferedAmount` shows that SCTP has taken it, so nothing can be asked for afterwards.
+They can be saved only by letting the old association run empty first, and the keys, and so her media, would wait for that. We weighed these by reading, and built none.
+
+| Way | Against |
+| --- | --- |
+| Wait for her retransmission | A gateway cannot see whether she has anything open, so everybody would wait out a timer that has backed off for as long as the owner was gone. That about doubles a gap of 1.2 to 1.6 s, which breaks P6 |
+| Wait only while a gap in her TSNs shows | She is asked to resume before her path is back, and sends nothing new from then on. So no gap shows in time |
+| Draw a retransmission by three SACKs | They would have to acknowledge a chunk that has not come |
+| Resume twice, first under the old keys | The Rust SDK needs 3.3 s between two resumes |
+
+`TestAPacketThatAHandoffHasLostIsRepeatedBeforeNewKeys` is expected to fail.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/lanternwork/lantern/internal/livekit/access"
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 )
 
@@ -113,11 +114,33 @@ func TestAfterCrashesHerLastValuesHoldHoweverManyFoldedUpdatesHadCommitted(t *te
 			for _, change := range second.commit() {
 				got = slices.AppendSeq(got, maps.Values(change.GetAttributes().GetValues()))
 			}
+			got = slices.Compact(slices.Sorted(slices.Values(got))) // This room keeps no values, so none is left out as unchanged.
 			if strings.Join(got, " ") != want {
 				t.Errorf("after %d of 4 had committed, the room takes %q", committed, got)
 			}
 		})
 	}
+}
+
+// The first update makes space for the second, and the third folds it away.
+func TestAFoldedUpdateIsNotRefusedForSpaceThatAnEarlierOneHadFreed(t *testing.T) {
+	withUpdates(t, func(b *bench) {
+		answer := strings.Repeat("x", 2200)
+		for _, pair := range [][2]string{{"draft", ""}, {"answer", answer}, {"draft", "next"}} {
+			b.clientSays(fmt.Sprintf(`update_self{attributes{key:%q value:%q}}`, pair[0], pair[1]))
+		}
+		has := map[string]string{"draft": answer}
+		for _, change := range b.rebuilds(b.lastToken(), "", "").commit() {
+			after := maps.Clone(has)
+			maps.Copy(after, change.GetAttributes().GetValues())
+			if room.CheckAttributes(after) == nil {
+				has = after
+			}
+		}
+		if has["draft"] != "next" || has["answer"] != answer {
+			t.Errorf("the room has %.9q", has)
+		}
+	})
 }
 
 func TestAnUpdateThatNoTokenCouldHoldIsRefusedAtOnce(t *testing.T) {

@@ -60,3 +60,16 @@ func TestNoPacketAmongLossyOnesComesTwiceAfterAWholeMachineFailsInALongOutage(t 
 		t.Errorf("the client has %q", got)
 	}
 }
+
+// A resume would restart her SCTP, which alone has the packet.
+func TestAPacketThatAHandoffHasLostIsRepeatedBeforeNewKeys(t *testing.T) {
+	knownbug.Expect(t, "she is asked to resume")
+	b := benchOf(t, "node")
+	b.client.lose = func([]byte) bool { return true }
+	b.sends("b")
+	b.client.lose = nil
+	b.roomSays(keylessOwner)
+	if b.askedToResume() && b.commitMessages() == "" {
+		t.Error("she is asked to resume before her packet has come")
+	}
+}

@@ -2,6 +2,7 @@ package rtc
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/lanternwork/lantern/internal/livekit/model"
 	"github.com/lanternwork/lantern/internal/room"
@@ -139,6 +140,10 @@ func asksFor(m *livekitpb.UpdateSelf, changed map[string]string) bool {
 // fenced follows the last commit that an earlier gateway can have caused.
 func (p *profile) fenced() {
 	open := p.open.asked()
+	if p.foldedFrom > 0 && p.inherited > 1 {
+		// A value that was folded away may have made space for the next. If the room takes all at once, the single updates change nothing more.
+		open = slices.Insert(open, 0, merged(open[:p.inherited]))
+	}
 	p.open, p.inherited, p.foldedFrom, p.fencing = nil, 0, 0, false
 	for _, m := range open {
 		p.update(m)

@@ -72,3 +72,13 @@ func (w waitingUpdates) folded() (all []*livekitpb.UpdateSelf) {
 func sizeOf(updates []*livekitpb.UpdateSelf) int {
 	return proto.Size(&livekitpb.Call{Updates: updates})
 }
+
+// merged returns one update with the last values of all, which answers no request of the client's.
+func merged(updates []*livekitpb.UpdateSelf) *livekitpb.UpdateSelf {
+	all := new(livekitpb.UpdateSelf)
+	for _, m := range updates {
+		proto.Merge(all, m)
+	}
+	all.Request = 0
+	return all
+}
