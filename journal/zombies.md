@@ -12,7 +12,7 @@ after 10 s. It cannot simply stop when it loses the store, because media must ou
 | --- | --- |
 | A lease | Breaks P7 |
 | The client tells its old owner | Any participant could then stop a room |
-| **The client carries a proof from the successor** | Sealed under the workers' key, for one room, with the epoch. One client's move stops the whole room. Only Go clients can send it |
+| **The client carries a proof from the successor** | Sealed under the workers' key, for one room, with the epoch. One client's move stops the whole room. A page sends it only [once something has been taken away](bugs/1049-a-relay-let-out-an-older-epoch.md) |
 | A shorter consent timeout | A listener who is sent nothing says nothing for 5 s |
 | **Stop for a viewer whose feedback has ended** | Covers browsers, one viewer at a time |
 

@@ -64,14 +64,24 @@ func reversed(b []byte) []byte {
 	return b
 }
 
-func (plainKeys) Seal(plain, context []byte) []byte { return slices.Concat(context, reversed(plain)) }
+func (plainKeys) Seal(plain, context []byte) []byte {
+	return slices.Concat(padded(context), reversed(plain))
+}
+
+// padded makes a proof of succession as long as a real one, which a page's check relies on.
+func padded(context []byte) []byte {
+	if bytes.HasPrefix(context, []byte("succession")) {
+		return append(make([]byte, 32), context...)
+	}
+	return context
+}
 
 func (plainKeys) MACs(message []byte) [][sha256.Size]byte {
 	return [][sha256.Size]byte{sha256.Sum256(message)}
 }
 
 func (plainKeys) Open(sealed, context []byte) ([]byte, error) {
-	if plain, ok := bytes.CutPrefix(sealed, context); ok {
+	if plain, ok := bytes.CutPrefix(sealed, padded(context)); ok {
 		return reversed(plain), nil
 	}
 	return nil, fmt.Errorf("sealed for another context than %q", context)

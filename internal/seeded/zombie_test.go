@@ -3,9 +3,13 @@
 package seeded
 
 import (
+	"encoding/hex"
+	"net/netip"
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/pion/stun/v4"
 
 	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/index"
@@ -14,7 +18,7 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// No client of the simulation carries a proof, as no browser does.
+// No client of the simulation carries a proof by itself.
 func TestAnOwnerThatIsCutOffFromTheStoreHearsOfItsSuccessor(t *testing.T) {
 	for name, c := range map[string]struct{ mute, within time.Duration }{
 		"at once":                       {0, 1500 * ms},
@@ -142,7 +146,27 @@ func TestAnOwnerIsStoppedForWhatADeadSuccessorDecided(t *testing.T) {
 	}, "CAUSE_FAILED")
 }
 
-// Such an owner is sent just what it would be in an outage of the store, which its media must outlast.
+func TestAnOwnerThatNoServerCanReachStopsAtAPagesCheck(t *testing.T) {
+	schedule(t, ShortBlocks, func(w *World, r *Room) {
+		zombie, page := r.Owner(), r.Clients[2].transport
+		old := page.route
+		leave(8*second, r.Clients[:2]...)
+		w.heals, zombie.far = w.Now+8*second, true
+		zombie.Isolate(8 * second)
+		w.Run(5 * second)
+		runsAfter := func(proof []byte) bool {
+			username := stun.NewUsername(old.IceUfrag + hex.EncodeToString(proof) + ":page")
+			check := stun.MustBuild(stun.BindingRequest, stun.TransactionID, username, stun.NewShortTermIntegrity(old.IcePassword))
+			page.send(netip.MustParseAddrPort(old.Addresses[0]), check.Raw)
+			w.Run(200 * ms)
+			return len(zombie.Owners(r.name)) > 0
+		}
+		w.Require(runsAfter(make([]byte, len(page.route.Succession))), "P7", "a forged proof stops the owner")
+		w.Require(!runsAfter(page.route.Succession), "expectation", "the zombie still runs the room")
+	}, "CAUSE_FAILED")
+}
+
+// With no client that brings it a proof, such an owner is sent just what it would be in an outage of the store, which its media must outlast.
 func TestAnOwnerThatNoServerCanReachStops(t *testing.T) {
 	knownbug.Expect(t, "the zombie still runs the room")
 	schedule(t, ShortBlocks, func(w *World, r *Room) {

@@ -24,5 +24,15 @@ Lowering the limit for a stall would have been simpler, but each hiccup of 60 ms
 **Why what is left has no fix.** Take an owner and a relay that hear each other and their clients, and no other server. In one world the store is down, and P7 has them forward.
 In another a successor has been claimed. They receive the same datagrams in both, since a standard client says nothing of epochs, and so must act alike.
 
-**A way that was weighed and not built.** The Go client already shows a replaced owner its successor's proof. A page could carry that in the ufrag of a spare connection, to the old owner's address.
-Every page would then open one at every crash, to mend a partition in which an owner reaches its clients and no server at all. The marked test has clients that show no proof, as pages do.
+## A page brings the proof
+
+Those worlds differ as soon as one client reaches both a gateway and the old owner. The Go client then shows that owner its successor's proof, and a page now does too.
+It can send nothing but ICE checks, so it opens a spare connection for a second, whose remote ufrag is the old one with the proof in hex behind it. That is longer than any suffix, so the last release refuses the check.
+
+We had first rejected this, since every page would open one at every crash. But an old owner does harm only once something has been taken away. So a page waits for a removal, a moderator's mute, a change of grants or viewers, or the meeting's end.
+
+**Cost.** Nothing at a takeover. At the first such event after one, each page that has moved sends a second of checks to each failed owner. A page that is to use only TURN sends none, and nor does one behind a relay.
+
+**Tests.** `seeded.TestAnOwnerThatNoServerCanReachStopsAtAPagesCheck` failed before. `sdk/js/test/succession.test.ts` sees that Chromium and Firefox send the check at a removal, and not at the crash. No test has a real page stop a real worker in a partition.
+
+The two marked tests stay. In them no client brings a proof, and the argument above holds.

@@ -81,6 +81,7 @@ type Credentials struct{ Ufrag, Password string }
 
 const (
 	generationSize = 3
+	maxSuffix      = generationSize + sha512.Size
 	// In a ufrag a Confirmation has digestSize digits, and sequenceSize more unless its Sequence is 0.
 	digestSize, sequenceSize = 4, 6
 	// An ending follows a masked password. Its first digit is zero, which shows that it was unmasked rightly, and its second holds these flags.
@@ -136,7 +137,7 @@ func ControlledUfrag(worker, client Credentials, s Suffix) string {
 
 // parseSuffix reads what ControlledUfrag has appended.
 func parseSuffix(text []byte, workerPassword string, clientUfrag []byte) (s Suffix, password string, ok bool) {
-	if len(text) <= generationSize+digestSize+sequenceSize+endingSize || len(text) > generationSize+sha512.Size {
+	if len(text) <= generationSize+digestSize+sequenceSize+endingSize || len(text) > maxSuffix {
 		return Suffix{}, "", false
 	}
 	count, secret := text[:generationSize], slices.Clone(text[generationSize:])

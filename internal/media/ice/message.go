@@ -3,6 +3,7 @@ package ice
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/hex"
 	"net/netip"
 
 	"github.com/pion/stun/v4"
@@ -73,13 +74,26 @@ const maxUfrag = 256
 func (m *Message) IsAnswer() bool { return m.Type == stun.BindingSuccess }
 
 // IsCheck reports whether the message is a connectivity check.
-func (m *Message) IsCheck() bool { return m.Type == stun.BindingRequest }
+func (m *Message) IsCheck() bool { return m.Type == stun.BindingRequest && !m.hasProofInUfrag() }
+
+// hasProofInUfrag reports that the ufrag is too long for a Suffix. A page can send nothing but checks, so such a one stands for an indication.
+func (m *Message) hasProofInUfrag() bool { return len(m.ours) > ufragSize+maxSuffix }
+
+// Succession returns the proof in an indication, which is the caller's to keep.
+func (m *Message) Succession() []byte {
+	if m.hasProofInUfrag() {
+		proof, _ := hex.AppendDecode(nil, m.ours[ufragSize:]) // What is cut short proves nothing.
+		return proof
+	}
+	proof, _ := m.Get(AttrSuccession)
+	return bytes.Clone(proof)
+}
 
 // Ufrag returns the worker's ufrag in a check or an indication.
 func (m *Message) Ufrag() string { return string(m.ours[:ufragSize]) }
 
 // Controlled reports whether the sender asks the worker to be the controlling agent. Otherwise it takes that for ICE-lite.
-func (m *Message) Controlled() bool { return len(m.ours) > ufragSize }
+func (m *Message) Controlled() bool { return len(m.ours) > ufragSize && !m.hasProofInUfrag() }
 
 // Detour returns the epoch in a check's AttrDetour, or 0.
 func (m *Message) Detour() uint64 {

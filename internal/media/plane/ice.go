@@ -1,7 +1,6 @@
 package plane
 
 import (
-	"bytes"
 	"net/netip"
 	"slices"
 	"time"
@@ -118,8 +117,7 @@ func (p *peer) checkedAsLite(m *ice.Message, path udp.Path) {
 func (p *peer) receiveNotice(notice *ice.Message) {
 	if now := p.partition.now(); now-p.noticed >= noticeSpacing {
 		p.noticed = now
-		proof, _ := notice.Get(ice.AttrSuccession)
-		p.partition.Owner.Notify(Notice{p.handle, bytes.Clone(proof)})
+		p.partition.Owner.Notify(Notice{p.handle, notice.Succession()})
 	}
 }
 

@@ -29,6 +29,7 @@ import { type Rejoin, Session } from "./session.js";
 import { signalUrl } from "./socket.js";
 import { Speakers } from "./speakers.js";
 import { Subscriptions } from "./subscriptions.js";
+import { FailedOwners, overrules } from "./succession.js";
 import { Summarizer } from "./summary.js";
 import { Taps } from "./taps.js";
 import { sleep, stallMs } from "./timing.js";
@@ -72,6 +73,7 @@ export class Call {
   readonly #urls: string[];
   readonly #slots: SlotCounts;
   readonly #audioSubscriptions: Subscriptions;
+  readonly #failedOwners = new FailedOwners();
   readonly #gate: GateThread;
   readonly lipSync: LipSync;
   #receivers: readonly RTCRtpReceiver[] = [];
@@ -164,8 +166,12 @@ export class Call {
           if (returned) this.summarizer?.ask();
         },
         waiting: (waiting) => this.#setWaiting(waiting),
+        route: (route) => {
+          // A page that is to use only TURN must not show a worker its address.
+          if (iceTransportPolicy === "all") this.#failedOwners.note(route);
+          if (this.#accepts(route)) media.route(route);
+        },
         needsNoGateway: () => media.covered && media.connected,
-        route: (route) => this.#accepts(route) && media.route(route),
         event: (event) => this.#event(event),
         news: (news) => this.#news(news),
         ended: (error, rejoin) => this.#ended(error, rejoin),
@@ -439,6 +445,7 @@ export class Call {
     // Somebody who left during a join was given no roster.
     if (!this.membership || this.rejoining) return;
     const self = this.membership.participant;
+    if (overrules(event, (track) => this.roster.tracks.get(track)?.participant)) this.#failedOwners.tell();
     this.publisher.event(event, event.actor === self);
     const notices = this.roster.apply(event);
     for (const [name, track] of notices) {
