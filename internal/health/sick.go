@@ -52,7 +52,7 @@ func (m *Monitor) diagnose() {
 			symptom = m.symptom(w, usualStall, jammed)
 			// Stolen time is only a warning. Mostly it comes in slices that nobody notices, and soon passes (journal/sick-workers.md).
 			if stolen := w.Heartbeat.GetStolen(); stolen >= maxStolen && stolen >= worseFactor*usualStolen() {
-				m.avoid(w, whyStolen, LeastAvoidance)
+				m.avoidMachine(w)
 			}
 			if w.link.near(m.now, w.work.Load()) && symptom == "" {
 				m.avoid(w, whyLink, LeastAvoidance)
@@ -86,6 +86,15 @@ func (m *Monitor) diagnose() {
 			m.avoid(w, symptom, MostAvoidance) // It loses its rooms one by one.
 		case symptom != "":
 			m.avoid(w, symptom, LeastAvoidance)
+		}
+	}
+}
+
+// avoidMachine avoids all the workers on one's machine for its stolen time. One that has just started has yet to measure that.
+func (m *Monitor) avoidMachine(of *Worker) {
+	for _, w := range m.workers {
+		if w.Alive() && SameHost(&w.Observation, &of.Observation) {
+			m.avoid(w, whyStolen, LeastAvoidance)
 		}
 	}
 }

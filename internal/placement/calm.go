@@ -5,7 +5,7 @@ import "time"
 // calmAfter is how long the fleet takes to get over a disturbance.
 const calmAfter = 5 * time.Second
 
-// Disturb notes a fault that is no worker's, and that makes moves costly for a time: the loss of a gateway, or a slow commit.
+// Disturb notes something that makes moves costly for a time: the loss of a gateway, a slow commit, or a zone that wakes.
 func (p *Placer) Disturb(now time.Time) { p.disturbedAt = now }
 
 // Calm reports that the fleet has got over its last fault. One worker's failure does not count, since the rooms would never be spread if workers kept failing.

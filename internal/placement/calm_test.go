@@ -37,3 +37,20 @@ func TestNoRoomMovesForBalanceUntilTheFleetIsCalm(t *testing.T) {
 		})
 	}
 }
+
+// Bug 4630. The machines that wake have their old rooms to give up, and their gateways' old sessions to close.
+func TestAZoneThatWakesIsRefilledOnlyOnceItHasSettled(t *testing.T) {
+	f := laidOut(t, 9, 1, 3)
+	f.populate(900, 12)
+	zone := f.members[:3]
+	for _, m := range zone {
+		m.unlinked = true
+	}
+	cutOff(true, zone...)
+	f.run(15 * time.Second)
+	for _, m := range zone {
+		m.unlinked = false
+	}
+	cutOff(false, zone...)
+	f.expectWithin(f.until(func() bool { return f.roomsOn(zone[0]) > 0 }), calmAfter, calmAfter+2*time.Second)
+}

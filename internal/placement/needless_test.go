@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/health"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
 // peopleBalanced sums the sizes of the rooms that have moved for balance.
@@ -282,4 +283,15 @@ func TestAWorkerThatWasSickBeforeATakeoverIsEmptiedDuringIt(t *testing.T) {
 		f.kill(m)
 	}
 	f.expectWithin(f.emptied(sick), 0, 2*time.Second)
+}
+
+// Bug 4630. Its own average of the stolen time takes seconds to rise.
+func TestAWorkerThatStartsOnAStarvedMachineGetsNoRooms(t *testing.T) {
+	f, stolen := stolenFleet(t)
+	f.populate(1200, 10)
+	added := f.add(func(h *clusterpb.Hello) { h.Host = stolen[0].hello.GetHost() })
+	f.run(5 * time.Second)
+	if f.roomsOn(added) > 0 {
+		t.Errorf("it has %d rooms", f.roomsOn(added))
+	}
 }

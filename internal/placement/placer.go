@@ -129,7 +129,7 @@ type Placer struct {
 	unseen need
 	// stormAt is when a worker last failed with people on it, and massLossAt when one did so among many.
 	stormAt, massLossAt time.Time
-	// disturbedAt is when a gateway was last lost, or a commit was slow.
+	// disturbedAt is the time of the last Disturb.
 	disturbedAt time.Time
 	// gatewaySilent is when a gateway that may still have people was last heard, or zero.
 	gatewaySilent time.Time

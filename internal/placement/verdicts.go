@@ -16,11 +16,15 @@ func (p *Placer) heed(v health.Verdict) {
 			}
 		}
 		p.uncountCrash(w)
+		if w.lostAmongMany {
+			p.Disturb(p.now)
+		}
 		return
 	}
+	w.lostAmongMany = p.Health.ManyQuiet()
 	if w.participants+w.elsewhere > 0 {
 		p.stormAt = p.now
-		if p.Health.ManyQuiet() {
+		if w.lostAmongMany {
 			p.massLossAt = p.now //mutant:long-storm
 		}
 	}

@@ -23,6 +23,8 @@ type worker struct {
 	pile
 	// prepared means that its rooms have been preloaded for its present silence.
 	prepared bool
+	// lostAmongMany means that its last failure was part of a mass silence.
+	lostAmongMany bool
 	// countedCrashes is what its death was held to prove.
 	countedCrashes []countedCrash
 	// nextRecall is when to look again for a worker that could take its untold rooms.

@@ -19,6 +19,9 @@ Each came after a warning on its own machine: none was longer than 0.71 times th
 
 **Cost.** The evidence is from one kind of virtual machine. Where stalls come with less warning, a worker that stands still for 100 to 300 ms is failed where it used to be waited for.
 
+**On real machines.** Two runs on hosts that withheld 10 and 11% from the median worker failed no healthy worker. Single frozen workers were failed after 221, 226 and 303 ms.
+A worker that the scenario stops for 250 ms in every second was failed at its first stop, after 173 ms, as it is on a quiet machine. It used to be drained at its second.
+
 **Tests.** `placement.TestStolenTimeOnOtherHostsCountsForHalf`, and `liveness.TestTimeoutFollowsWhatTheMachineHasLatelyShown`, where a tenth stolen now earns 100 ms and not 200.
 
 ## A killed worker's claim
