@@ -40,7 +40,7 @@ func TestARoomsResumesReachItsNextOwnerTogether(t *testing.T) {
 		for i, c := range callers {
 			got := c.attached()
 			want := &signalpb.Attached{
-				Attachment: 2, Participant: uint32(i + 1), Worker: "w2", Ticket: got.GetTicket(), Store: got.GetStore(),
+				Attachment: 2, Participant: uint32(i + 1), Worker: "w2", Ticket: got.GetTicket(), Store: got.GetStore(), RedialSpreadMs: 37,
 				Route: &signalpb.Route{Addresses: []string{"a:1"}, IceUfrag: "10", Ssrcs: []uint32{uint32(1000 + i)}},
 			}
 			if !proto.Equal(got, want) {

@@ -15,7 +15,7 @@ func TestOnlyABusyGatewayHoldsRequestsForTheGrid(t *testing.T) {
 		var counter uint64
 		// wait sends a request 5 ms into a step, and returns how long it takes to reach the worker.
 		wait := func(retry bool) time.Duration {
-			time.Sleep(time.Until(time.Now().Truncate(step).Add(10*step + 5*time.Millisecond)))
+			time.Sleep(time.Until(time.Now().Truncate(step).Add(200*time.Millisecond + 5*time.Millisecond))) // By then the gateway has counted its clients.
 			counter++
 			began := time.Now()
 			c.request(&signalpb.Request{Counter: counter, Attachment: 1, Retry: retry, Change: &signalpb.Change{}})
