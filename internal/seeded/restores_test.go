@@ -309,6 +309,19 @@ func TestASessionIsRecoveredThoughTheLogHasAnEarlierOneWithItsSecret(t *testing.
 	})
 }
 
+// The log has her session again, but does not know whose it was.
+func TestARemovalHoldsAgainstASessionThatWasRecovered(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		ada := d.arrive(d.asking("ada"))
+		d.newEra(true)
+		expect(t, "her gateway's resume", ada.stayAwake().closed.GetCode(), codeRejoin)
+		d.about("ada", `leave {}`)
+		d.w.Run(5 * time.Second)
+		expect(t, "her rejoin with a fresh token", d.arrive(ada.again("ada")).closed.GetCode(), signalpb.Error_CODE_FORBIDDEN)
+		expect(t, "a join that her app asks for", d.arrive(d.asking("ada")).attached != nil, true)
+	})
+}
+
 // Her gateway had the answer to her join, and she had not. So the gateway resumes, and she repeats the join.
 func TestARepeatOfARecoveredSessionsJoinIsNotToldThatTheMeetingHasEnded(t *testing.T) {
 	atDesk(t, func(d *desk) {

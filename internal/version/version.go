@@ -78,4 +78,6 @@ const (
 	IDFloors = 7
 	// Withdrawals lets a session go on when the join that replaced it is given up.
 	Withdrawals = 7
+	// LostRemovals has a removal in a new era hold against a session that the era has lost.
+	LostRemovals = 7
 )

@@ -42,6 +42,10 @@ func (e *Entrance) ApplyRemoval(identity string, held HeldToken, nowUs int64) {
 	}
 	r.readmission = nil
 	r.place, r.transferToken, r.invitation = 0, nil, settled(r.invitation, logpb.Invitation_FATE_REVOKED)
+	// A new era may have lost her session. Only a record can show that this removal came after it.
+	if r.last == nil && e.meetings.OutlivesAnEra() && e.present.Version() >= version.LostRemovals {
+		r.last = &logpb.DepartedParticipant{Identity: identity, Outsider: true}
+	}
 	if out := proto.CloneOf(r.last); out != nil {
 		out.Removed, out.MeetingId, out.Override = true, uint64(e.meetings.MeetingID()), nil
 		if e.tracksIdentities() {
