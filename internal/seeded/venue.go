@@ -179,11 +179,12 @@ func (v *venue) follow() {
 		if position == 1 && event != nil || event.GetMoved().GetStarted() {
 			v.begin(event.GetMoved().Epoch)
 		}
-		if v.meeting == nil && event.GetRejected() != nil && entry.Command != 0 { // A new era has lost the meeting that the call was for.
+		switch {
+		case v.meeting == nil && event.GetRejected() != nil && entry.Command != 0: // A new era has lost the meeting that the call was for.
 			v.decide(entry.Command, event)
-		} else if v.meeting == nil {
+		case v.meeting == nil:
 			v.w.Require(event == nil || event.GetMoved() != nil, "P1", "%s has {%v} before its first meeting", v.name, event)
-		} else if event != nil {
+		case event != nil:
 			v.w.tell("%s has {%v}", v.name, event)
 			v.apply(v.meeting, event, entry)
 		}
