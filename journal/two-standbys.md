@@ -42,6 +42,23 @@ Only the last was built.
 | A room that left a borrowed worker went to its standby, though that was borrowed too | Crossed loans took one more round of 30 s | It goes home |
 | A serving second came before a draining first | Released clients have no pair to the second | The first comes first |
 
+It also let a second successor send within a second of the first, which was [bug 4723](bugs/4723-a-second-crash-went-back-to-a-left-ssrc.md). After two crashes in a second, somebody with no gateway therefore waits half a second.
+
+## What it gains and costs
+
+Commit 2fb2baa0 and its parent were played in turns, three times each, on four cores of a busy machine. That commit also has the fixes of bugs 4600 and 4601, which were not measured apart.
+There are 1,200 people with no media, in three zones.
+
+| | Before | After |
+| --- | --- | --- |
+| The leader's zone freezes: gap p99 in ms | 324, 331, 342 | 331, 337, 324 |
+| A worker of another zone is killed 1 s later: gap p99 | 3,023, 2,990, 3,121 | 26, 24, 46 |
+| The last person | 3,585, 2,991, 3,136 | 27, 24, 46 |
+| Datagrams a second in a calm run, of all processes | 3,667, 3,721, 3,664 | 3,823, 3,960, 3,827 |
+
+So an idle person costs about 0.13 more datagrams a second, which is a check and its answer every 15 s. Chromium checks each pair every 2.5 s, so its second should cost 1.1 kbit/s, as the first does. That was not measured.
+A worker's loss changes the standbys of half as many rooms again, at the same pace. A plain drain waits up to a second for a second standby that has just been named.
+
 ## What is left
 
 - With only two zones the second standby is in the owner's. If a move then replaces the first, and the owner's zone is lost before the routes have arrived, clients need a gateway.
