@@ -36,6 +36,9 @@ const (
 	maxFragment                                = mtu - commonHeader - chunkHeader - dataHeader
 )
 
+// MaxWhole is the size of the largest message that takes one TSN.
+const MaxWhole = maxFragment
+
 var (
 	be         = binary.BigEndian
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)

@@ -155,6 +155,20 @@ func TestAnOwnerRecallsHowFarHerMessagesHaveComeByTheLastDatagram(t *testing.T) 
 	})
 }
 
+// Her gateway crashes before it has followed the drain.
+func TestADrainHandsOverHowFarHerMessagesHaveCome(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		ada := d.joinWithGatewayDTLS("ada")
+		ada.sendKeys()
+		ada.sendDTLS(&clusterpb.Dtls{Kind: &clusterpb.Dtls_Datagram{Datagram: []byte("x")}, AcknowledgedThrough: 4, SentThrough: 5, ChannelState: []byte("open")})
+		d.move((*Worker).Drain)
+		ada = ada.resume()
+		ada.sendDTLS(&clusterpb.Dtls{Kind: &clusterpb.Dtls_Recall{Recall: true}})
+		recalled := ada.ofCalls[len(ada.ofCalls)-1].GetRecalled()
+		expect(t, "what the next owner recalls", fmt.Sprint(recalled.AcknowledgedThrough, recalled.SentThrough, " ", string(recalled.ChannelState)), "4 5 open")
+	})
+}
+
 func TestARejoinWhoseKeysHaveCommittedBarsNoSecondTry(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		d.host()

@@ -17,7 +17,7 @@ None of those was built.
 **Fix.** Her SCTP knows exactly what she has had, and a successor can [repeat packets under their old TSNs](2660-a-skip-releases-a-later-packet.md) if it knows those. Until a call sends a lossy packet, they follow from any one of them and the feed.
 Her tokens now say where the next packet will begin, and promise that the rest follow directly. The first lossy packet waits until she has read a token without that promise. The same ends the Go SDK's losses and Firefox's when a whole machine fails.
 
-A successor stops at a packet whose sender has left or was hidden, since it might encode that one to another size. Only `livekit-client` and the Go SDK get the promise, since the others may resume with an old token.
+A successor stops at a packet of over 490 bytes whose sender has since left or been shown, since it might encode that one to another number of fragments. Only `livekit-client` and the Go SDK get the promise, since the others may resume with an old token.
 
 | Her gateway and the owner are killed | Before | After |
 | --- | --- | --- |

@@ -410,7 +410,9 @@ type HandoffState struct {
 	// All that has been measured of each session, logged or not.
 	Totals []*logpb.Tally `protobuf:"bytes,860,rep,name=totals,proto3" json:"totals,omitempty"`
 	// Those of clients that cannot begin another. From version 6.
-	Handshakes    []*Handshake `protobuf:"bytes,200,rep,name=handshakes,proto3" json:"handshakes,omitempty"`
+	Handshakes []*Handshake `protobuf:"bytes,200,rep,name=handshakes,proto3" json:"handshakes,omitempty"`
+	// By participant, for those whose DTLS ends in a gateway.
+	Calls         map[uint32]*CallProgress `protobuf:"bytes,960,rep,name=calls,proto3" json:"calls,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,6 +503,83 @@ func (x *HandoffState) GetHandshakes() []*Handshake {
 	return nil
 }
 
+func (x *HandoffState) GetCalls() map[uint32]*CallProgress {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+// CallProgress is what the last datagram for a client has said, as in a Recalled.
+type CallProgress struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	AcknowledgedThrough uint64                 `protobuf:"varint,1,opt,name=acknowledged_through,json=acknowledgedThrough,proto3" json:"acknowledged_through,omitempty"`
+	SentThrough         uint64                 `protobuf:"varint,2,opt,name=sent_through,json=sentThrough,proto3" json:"sent_through,omitempty"`
+	// When sent_through last changed, on the room's clock.
+	SentUs        int64  `protobuf:"varint,3,opt,name=sent_us,json=sentUs,proto3" json:"sent_us,omitempty"`
+	ChannelState  []byte `protobuf:"bytes,4,opt,name=channel_state,json=channelState,proto3" json:"channel_state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallProgress) Reset() {
+	*x = CallProgress{}
+	mi := &file_clusterpb_handoff_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallProgress) ProtoMessage() {}
+
+func (x *CallProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_handoff_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallProgress.ProtoReflect.Descriptor instead.
+func (*CallProgress) Descriptor() ([]byte, []int) {
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CallProgress) GetAcknowledgedThrough() uint64 {
+	if x != nil {
+		return x.AcknowledgedThrough
+	}
+	return 0
+}
+
+func (x *CallProgress) GetSentThrough() uint64 {
+	if x != nil {
+		return x.SentThrough
+	}
+	return 0
+}
+
+func (x *CallProgress) GetSentUs() int64 {
+	if x != nil {
+		return x.SentUs
+	}
+	return 0
+}
+
+func (x *CallProgress) GetChannelState() []byte {
+	if x != nil {
+		return x.ChannelState
+	}
+	return nil
+}
+
 // Handshake is a DTLS handshake that the client may not have finished.
 type Handshake struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -517,7 +596,7 @@ type Handshake struct {
 
 func (x *Handshake) Reset() {
 	*x = Handshake{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[6]
+	mi := &file_clusterpb_handoff_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +608,7 @@ func (x *Handshake) String() string {
 func (*Handshake) ProtoMessage() {}
 
 func (x *Handshake) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[6]
+	mi := &file_clusterpb_handoff_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +621,7 @@ func (x *Handshake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handshake.ProtoReflect.Descriptor instead.
 func (*Handshake) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Handshake) GetParticipant() uint32 {
@@ -604,7 +683,7 @@ type MemberState struct {
 
 func (x *MemberState) Reset() {
 	*x = MemberState{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[7]
+	mi := &file_clusterpb_handoff_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +695,7 @@ func (x *MemberState) String() string {
 func (*MemberState) ProtoMessage() {}
 
 func (x *MemberState) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[7]
+	mi := &file_clusterpb_handoff_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +708,7 @@ func (x *MemberState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberState.ProtoReflect.Descriptor instead.
 func (*MemberState) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MemberState) GetParticipant() uint32 {
@@ -720,7 +799,7 @@ type SsrcRange struct {
 
 func (x *SsrcRange) Reset() {
 	*x = SsrcRange{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[8]
+	mi := &file_clusterpb_handoff_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +811,7 @@ func (x *SsrcRange) String() string {
 func (*SsrcRange) ProtoMessage() {}
 
 func (x *SsrcRange) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[8]
+	mi := &file_clusterpb_handoff_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +824,7 @@ func (x *SsrcRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SsrcRange.ProtoReflect.Descriptor instead.
 func (*SsrcRange) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SsrcRange) GetFirst() uint32 {
@@ -794,7 +873,7 @@ type SlotState struct {
 
 func (x *SlotState) Reset() {
 	*x = SlotState{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[9]
+	mi := &file_clusterpb_handoff_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +885,7 @@ func (x *SlotState) String() string {
 func (*SlotState) ProtoMessage() {}
 
 func (x *SlotState) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[9]
+	mi := &file_clusterpb_handoff_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +898,7 @@ func (x *SlotState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotState.ProtoReflect.Descriptor instead.
 func (*SlotState) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SlotState) GetIndexes() *IndexState {
@@ -944,7 +1023,7 @@ type Quality struct {
 
 func (x *Quality) Reset() {
 	*x = Quality{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[10]
+	mi := &file_clusterpb_handoff_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1035,7 @@ func (x *Quality) String() string {
 func (*Quality) ProtoMessage() {}
 
 func (x *Quality) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[10]
+	mi := &file_clusterpb_handoff_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1048,7 @@ func (x *Quality) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quality.ProtoReflect.Descriptor instead.
 func (*Quality) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Quality) GetSpatial() uint32 {
@@ -1002,7 +1081,7 @@ type IndexState struct {
 
 func (x *IndexState) Reset() {
 	*x = IndexState{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[11]
+	mi := &file_clusterpb_handoff_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1093,7 @@ func (x *IndexState) String() string {
 func (*IndexState) ProtoMessage() {}
 
 func (x *IndexState) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[11]
+	mi := &file_clusterpb_handoff_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1106,7 @@ func (x *IndexState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexState.ProtoReflect.Descriptor instead.
 func (*IndexState) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IndexState) GetSsrc() uint32 {
@@ -1069,7 +1148,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[12]
+	mi := &file_clusterpb_handoff_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1160,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[12]
+	mi := &file_clusterpb_handoff_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1173,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Window) GetNext() uint64 {
@@ -1141,7 +1220,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[13]
+	mi := &file_clusterpb_handoff_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1232,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[13]
+	mi := &file_clusterpb_handoff_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1245,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Segment) GetTrack() uint32 {
@@ -1304,7 +1383,7 @@ type InboundState struct {
 
 func (x *InboundState) Reset() {
 	*x = InboundState{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[14]
+	mi := &file_clusterpb_handoff_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1395,7 @@ func (x *InboundState) String() string {
 func (*InboundState) ProtoMessage() {}
 
 func (x *InboundState) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[14]
+	mi := &file_clusterpb_handoff_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1408,7 @@ func (x *InboundState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboundState.ProtoReflect.Descriptor instead.
 func (*InboundState) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InboundState) GetSsrc() uint32 {
@@ -1408,7 +1487,7 @@ type LayerState struct {
 
 func (x *LayerState) Reset() {
 	*x = LayerState{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[15]
+	mi := &file_clusterpb_handoff_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1499,7 @@ func (x *LayerState) String() string {
 func (*LayerState) ProtoMessage() {}
 
 func (x *LayerState) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[15]
+	mi := &file_clusterpb_handoff_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1512,7 @@ func (x *LayerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerState.ProtoReflect.Descriptor instead.
 func (*LayerState) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LayerState) GetTrack() uint32 {
@@ -1557,7 +1636,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[16]
+	mi := &file_clusterpb_handoff_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1648,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[16]
+	mi := &file_clusterpb_handoff_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1661,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Timeline) GetTimestamp() uint32 {
@@ -1665,7 +1744,7 @@ type CachedPacket struct {
 
 func (x *CachedPacket) Reset() {
 	*x = CachedPacket{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[17]
+	mi := &file_clusterpb_handoff_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1756,7 @@ func (x *CachedPacket) String() string {
 func (*CachedPacket) ProtoMessage() {}
 
 func (x *CachedPacket) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[17]
+	mi := &file_clusterpb_handoff_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1769,7 @@ func (x *CachedPacket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedPacket.ProtoReflect.Descriptor instead.
 func (*CachedPacket) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CachedPacket) GetIndex() uint64 {
@@ -1766,7 +1845,7 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\tdatagrams\x18\x01 \x03(\v2\x19.lantern.cluster.DatagramR\tdatagrams\"@\n" +
 	"\bDatagram\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xf2\x03\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x8c\x05\n" +
 	"\fHandoffState\x126\n" +
 	"\amembers\x18\x01 \x03(\v2\x1c.lantern.cluster.MemberStateR\amembers\x123\n" +
 	"\x06layers\x18\x02 \x03(\v2\x1b.lantern.cluster.LayerStateR\x06layers\x12!\n" +
@@ -1777,10 +1856,20 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\x06totals\x18\xdc\x06 \x03(\v2\x12.lantern.log.TallyR\x06totals\x12;\n" +
 	"\n" +
 	"handshakes\x18\xc8\x01 \x03(\v2\x1a.lantern.cluster.HandshakeR\n" +
-	"handshakes\x1a:\n" +
+	"handshakes\x12?\n" +
+	"\x05calls\x18\xc0\a \x03(\v2(.lantern.cluster.HandoffState.CallsEntryR\x05calls\x1a:\n" +
 	"\fDemandsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x94\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aW\n" +
+	"\n" +
+	"CallsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x123\n" +
+	"\x05value\x18\x02 \x01(\v2\x1d.lantern.cluster.CallProgressR\x05value:\x028\x01\"\xa2\x01\n" +
+	"\fCallProgress\x121\n" +
+	"\x14acknowledged_through\x18\x01 \x01(\x04R\x13acknowledgedThrough\x12!\n" +
+	"\fsent_through\x18\x02 \x01(\x04R\vsentThrough\x12\x17\n" +
+	"\asent_us\x18\x03 \x01(\x03R\x06sentUs\x12#\n" +
+	"\rchannel_state\x18\x04 \x01(\fR\fchannelState\"\x94\x01\n" +
 	"\tHandshake\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1a\n" +
@@ -1917,7 +2006,7 @@ func file_clusterpb_handoff_proto_rawDescGZIP() []byte {
 	return file_clusterpb_handoff_proto_rawDescData
 }
 
-var file_clusterpb_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_clusterpb_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_clusterpb_handoff_proto_goTypes = []any{
 	(*HandoffRequest)(nil), // 0: lantern.cluster.HandoffRequest
 	(*Handoff)(nil),        // 1: lantern.cluster.Handoff
@@ -1925,53 +2014,57 @@ var file_clusterpb_handoff_proto_goTypes = []any{
 	(*Relay)(nil),          // 3: lantern.cluster.Relay
 	(*Datagram)(nil),       // 4: lantern.cluster.Datagram
 	(*HandoffState)(nil),   // 5: lantern.cluster.HandoffState
-	(*Handshake)(nil),      // 6: lantern.cluster.Handshake
-	(*MemberState)(nil),    // 7: lantern.cluster.MemberState
-	(*SsrcRange)(nil),      // 8: lantern.cluster.SsrcRange
-	(*SlotState)(nil),      // 9: lantern.cluster.SlotState
-	(*Quality)(nil),        // 10: lantern.cluster.Quality
-	(*IndexState)(nil),     // 11: lantern.cluster.IndexState
-	(*Window)(nil),         // 12: lantern.cluster.Window
-	(*Segment)(nil),        // 13: lantern.cluster.Segment
-	(*InboundState)(nil),   // 14: lantern.cluster.InboundState
-	(*LayerState)(nil),     // 15: lantern.cluster.LayerState
-	(*Timeline)(nil),       // 16: lantern.cluster.Timeline
-	(*CachedPacket)(nil),   // 17: lantern.cluster.CachedPacket
-	nil,                    // 18: lantern.cluster.HandoffState.DemandsEntry
-	(*logpb.Claim)(nil),    // 19: lantern.log.Claim
-	(*logpb.Tally)(nil),    // 20: lantern.log.Tally
-	(signalpb.Codec)(0),    // 21: lantern.signal.Codec
+	(*CallProgress)(nil),   // 6: lantern.cluster.CallProgress
+	(*Handshake)(nil),      // 7: lantern.cluster.Handshake
+	(*MemberState)(nil),    // 8: lantern.cluster.MemberState
+	(*SsrcRange)(nil),      // 9: lantern.cluster.SsrcRange
+	(*SlotState)(nil),      // 10: lantern.cluster.SlotState
+	(*Quality)(nil),        // 11: lantern.cluster.Quality
+	(*IndexState)(nil),     // 12: lantern.cluster.IndexState
+	(*Window)(nil),         // 13: lantern.cluster.Window
+	(*Segment)(nil),        // 14: lantern.cluster.Segment
+	(*InboundState)(nil),   // 15: lantern.cluster.InboundState
+	(*LayerState)(nil),     // 16: lantern.cluster.LayerState
+	(*Timeline)(nil),       // 17: lantern.cluster.Timeline
+	(*CachedPacket)(nil),   // 18: lantern.cluster.CachedPacket
+	nil,                    // 19: lantern.cluster.HandoffState.DemandsEntry
+	nil,                    // 20: lantern.cluster.HandoffState.CallsEntry
+	(*logpb.Claim)(nil),    // 21: lantern.log.Claim
+	(*logpb.Tally)(nil),    // 22: lantern.log.Tally
+	(signalpb.Codec)(0),    // 23: lantern.signal.Codec
 }
 var file_clusterpb_handoff_proto_depIdxs = []int32{
-	19, // 0: lantern.cluster.HandoffRequest.claim:type_name -> lantern.log.Claim
-	19, // 1: lantern.cluster.HandoffRequest.notice:type_name -> lantern.log.Claim
+	21, // 0: lantern.cluster.HandoffRequest.claim:type_name -> lantern.log.Claim
+	21, // 1: lantern.cluster.HandoffRequest.notice:type_name -> lantern.log.Claim
 	2,  // 2: lantern.cluster.Handoff.precopy:type_name -> lantern.cluster.Parts
 	2,  // 3: lantern.cluster.Handoff.handoff_state:type_name -> lantern.cluster.Parts
 	3,  // 4: lantern.cluster.Handoff.relay:type_name -> lantern.cluster.Relay
 	0,  // 5: lantern.cluster.Handoff.request:type_name -> lantern.cluster.HandoffRequest
 	4,  // 6: lantern.cluster.Relay.datagrams:type_name -> lantern.cluster.Datagram
-	7,  // 7: lantern.cluster.HandoffState.members:type_name -> lantern.cluster.MemberState
-	15, // 8: lantern.cluster.HandoffState.layers:type_name -> lantern.cluster.LayerState
-	18, // 9: lantern.cluster.HandoffState.demands:type_name -> lantern.cluster.HandoffState.DemandsEntry
-	15, // 10: lantern.cluster.HandoffState.backlogs:type_name -> lantern.cluster.LayerState
-	20, // 11: lantern.cluster.HandoffState.tallies:type_name -> lantern.log.Tally
-	20, // 12: lantern.cluster.HandoffState.totals:type_name -> lantern.log.Tally
-	6,  // 13: lantern.cluster.HandoffState.handshakes:type_name -> lantern.cluster.Handshake
-	9,  // 14: lantern.cluster.MemberState.slots:type_name -> lantern.cluster.SlotState
-	14, // 15: lantern.cluster.MemberState.inbound:type_name -> lantern.cluster.InboundState
-	8,  // 16: lantern.cluster.MemberState.fresh_ssrcs:type_name -> lantern.cluster.SsrcRange
-	11, // 17: lantern.cluster.SlotState.indexes:type_name -> lantern.cluster.IndexState
-	13, // 18: lantern.cluster.SlotState.segments:type_name -> lantern.cluster.Segment
-	10, // 19: lantern.cluster.SlotState.allowed:type_name -> lantern.cluster.Quality
-	12, // 20: lantern.cluster.InboundState.window:type_name -> lantern.cluster.Window
-	17, // 21: lantern.cluster.LayerState.packets:type_name -> lantern.cluster.CachedPacket
-	16, // 22: lantern.cluster.LayerState.timeline:type_name -> lantern.cluster.Timeline
-	21, // 23: lantern.cluster.LayerState.codec:type_name -> lantern.signal.Codec
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	8,  // 7: lantern.cluster.HandoffState.members:type_name -> lantern.cluster.MemberState
+	16, // 8: lantern.cluster.HandoffState.layers:type_name -> lantern.cluster.LayerState
+	19, // 9: lantern.cluster.HandoffState.demands:type_name -> lantern.cluster.HandoffState.DemandsEntry
+	16, // 10: lantern.cluster.HandoffState.backlogs:type_name -> lantern.cluster.LayerState
+	22, // 11: lantern.cluster.HandoffState.tallies:type_name -> lantern.log.Tally
+	22, // 12: lantern.cluster.HandoffState.totals:type_name -> lantern.log.Tally
+	7,  // 13: lantern.cluster.HandoffState.handshakes:type_name -> lantern.cluster.Handshake
+	20, // 14: lantern.cluster.HandoffState.calls:type_name -> lantern.cluster.HandoffState.CallsEntry
+	10, // 15: lantern.cluster.MemberState.slots:type_name -> lantern.cluster.SlotState
+	15, // 16: lantern.cluster.MemberState.inbound:type_name -> lantern.cluster.InboundState
+	9,  // 17: lantern.cluster.MemberState.fresh_ssrcs:type_name -> lantern.cluster.SsrcRange
+	12, // 18: lantern.cluster.SlotState.indexes:type_name -> lantern.cluster.IndexState
+	14, // 19: lantern.cluster.SlotState.segments:type_name -> lantern.cluster.Segment
+	11, // 20: lantern.cluster.SlotState.allowed:type_name -> lantern.cluster.Quality
+	13, // 21: lantern.cluster.InboundState.window:type_name -> lantern.cluster.Window
+	18, // 22: lantern.cluster.LayerState.packets:type_name -> lantern.cluster.CachedPacket
+	17, // 23: lantern.cluster.LayerState.timeline:type_name -> lantern.cluster.Timeline
+	23, // 24: lantern.cluster.LayerState.codec:type_name -> lantern.signal.Codec
+	6,  // 25: lantern.cluster.HandoffState.CallsEntry.value:type_name -> lantern.cluster.CallProgress
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_handoff_proto_init() }
@@ -1993,7 +2086,7 @@ func file_clusterpb_handoff_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_handoff_proto_rawDesc), len(file_clusterpb_handoff_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -187,7 +187,7 @@ func (t *takeover) resumeDeliveries(past []*signalpb.Event) {
 	ds, has := t.call.deliveries, t.receiver()
 	fed, promised := fedThrough(t.sessions[0].has, past), uint64(0)
 	if ownerKnows := has.GetSentThrough() != 0; !ownerKnows {
-		promised = min(fed, encodedAlike(past, &ds.roster, ds.self.GetId()))
+		promised = min(fed, placeableThrough(past, ds.self.GetId()))
 	}
 	ds.settle()
 	if !ds.inherit(channelStateOf(has).Flight, 0) {

@@ -3,7 +3,8 @@ package rtc
 import (
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/room/roster"
+	"github.com/lanternwork/lantern/internal/datachannel"
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -72,16 +73,24 @@ func (ds *deliveries) maySendLossy() bool {
 	return false
 }
 
-// encodedAlike returns the position through which some events' packets are sure to be encoded as they were when they happened.
-// That takes a sender who has been listed ever since.
-func encodedAlike(events []*signalpb.Event, now *roster.Roster, self uint32) (through uint64) {
-	joinedAt := map[uint32]uint64{}
+// maxSenderSize is more than all that a packet has beyond its message: twice its sender's identity and sid, and its number.
+const maxSenderSize = 2*room.MaxIdentity + 128
+
+// placeableThrough returns the position through which some events' packets are sure to take as many TSNs as when they happened.
+// A sender who has since left or been shown may have had another name in hers, which matters only if that can take a second fragment.
+func placeableThrough(events []*signalpb.Event, self uint32) (through uint64) {
+	relistedAt := map[uint32]uint64{}
 	for _, event := range events {
-		joinedAt[event.GetJoined().GetId()] = event.Position
+		if left := event.GetLeft(); left != nil && !left.Hidden {
+			relistedAt[left.Participant] = event.Position
+		} else if joined := event.GetJoined(); joined != nil {
+			relistedAt[joined.Id] = event.Position
+		}
 	}
 	for _, event := range events {
-		fromAnother := event.GetMessage() != nil && event.Actor != 0 && event.Actor != self
-		if fromAnother && (now.Participant(event.Actor) == nil || joinedAt[event.Actor] > event.Position) {
+		m := event.GetMessage()
+		relisted := m != nil && event.Actor != self && relistedAt[event.Actor] > event.Position
+		if relisted && len(m.Topic)+len(m.Data)+maxSenderSize > datachannel.MaxWhole {
 			break
 		}
 		through = event.Position

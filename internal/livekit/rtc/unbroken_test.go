@@ -1,6 +1,7 @@
 package rtc
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -51,16 +52,38 @@ func TestALossyPacketWaitsUntilSheHasReadATokenThatAllowsForIt(t *testing.T) {
 	}
 }
 
-// Its sender's name is in a packet, and may decide how many TSNs that takes.
-func TestNoPlaceIsWorkedOutBeyondAPacketWhoseSenderIsNotListedAsHeWas(t *testing.T) {
-	const first = `events{position:1 actor:1 message{}} events{position:2 message{}}`
-	for rest, want := range map[string]uint64{
-		`events{position:3 actor:3 message{}}`:                                      3,
-		`events{position:3 actor:7 message{}} events{position:4 actor:1 message{}}`: 2,
-		`events{position:3 joined{id:1}}`:                                           0,
+// Its sender's name is in a packet, and may decide how many TSNs that takes. Ada is 3, Bob is 1, and 7 is not listed.
+func TestNoPlaceIsWorkedOutBeyondAPacketThatMayHaveHadAnotherSize(t *testing.T) {
+	large := `message{data:"` + strings.Repeat("x", 1000) + `"}`
+	first := `events{position:1 actor:1 ` + large + `} events{position:2 ` + large + `}`
+	for name, c := range map[string]struct {
+		rest string
+		want uint64
+	}{
+		"her own packet":            {`events{position:3 actor:3 ` + large + `}`, 3},
+		"a hidden sender":           {`events{position:3 actor:7 ` + large + `}`, 3},
+		"a leaver's small packet":   {`events{position:3 actor:7 message{}} events{position:4 left{participant:7}}`, 4},
+		"a leaver's large packet":   {`events{position:3 actor:7 ` + large + `} events{position:4 left{participant:7}}`, 2},
+		"somebody who is now shown": {`events{position:3 joined{id:1}}`, 0},
 	} {
-		if got := encodedAlike(parse(&signalpb.Feed{}, first+rest).Events, &newBench(t).roster, 3); got != want {
-			t.Errorf("with {%s} that is done through %d", rest, got)
+		if got := placeableThrough(parse(&signalpb.Feed{}, first+c.rest).Events, 3); got != c.want {
+			t.Errorf("with %s that is done through %d", name, got)
 		}
+	}
+}
+
+func TestTheGoSDKGetsAHiddenSendersPacketAfterAWholeMachineHasFailed(t *testing.T) {
+	const feed = `feed{events{actor:7 message{data:"x"}} events{actor:1 message{data:"y"}}}`
+	b := benchOf(t, "go")
+	b.save()
+	claims := b.lastToken()
+	b.roomSays(feed)
+	b.client.inbound = nil
+	b.resumesElsewhere(claims, func(next *bench) {
+		next.hears(feed)
+		next.recalls("")
+	}).pass(2 * time.Second)
+	if got := b.client.payloads(); got != "xy" {
+		t.Errorf("the client has %q", got)
 	}
 }

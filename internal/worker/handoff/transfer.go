@@ -95,6 +95,9 @@ func Decode(parts *clusterpb.Parts) (*clusterpb.HandoffState, error) {
 		if part.Demands != nil {
 			state.Demands = part.Demands
 		}
+		if part.Calls != nil {
+			state.Calls = part.Calls
+		}
 	}
 	return state, nil
 }

@@ -147,5 +147,6 @@ func (d *incomingDrain) importState(state *clusterpb.HandoffState) {
 		}
 	}
 	o.summaries.importState(state)
+	importProgress(o.people, state.Calls)
 	o.begin()
 }

@@ -159,7 +159,7 @@ func (d *outgoingDrain) exported(parts *clusterpb.Parts) {
 	if o.phase != Relaying {
 		return
 	}
-	own := &clusterpb.HandoffState{Demands: map[uint32]uint32{}}
+	own := &clusterpb.HandoffState{Demands: map[uint32]uint32{}, Calls: exportProgress(o.people)}
 	o.summaries.export(own)
 	for id, d := range o.demands.byTrack {
 		own.Demands[id] = d.layers
