@@ -206,7 +206,7 @@ var mutants = []mutant{
 	{"a late Assign does not set the clock", TestAnAssignWaitsOutAStallWhileTheOldOwnerStillSends, "P5", edits{mutate.Zero("store-time")}},
 
 	// Standbys.
-	{"somebody with no signalling is sent her route in the media", TestSomebodyWithoutSignallingKeepsTheirMediaPastADrainsDeadline, "P6", edits{mutate.False("post-routes")}},
+	{"somebody with no signalling is sent her route in the media", TestACrashSoonAfterARestartNeedsNoGateway, "P6", edits{mutate.False("post-routes")}},
 	{"a successor stops waiting for a resume", TestACrashAtTheEndOfAnOutageNeedsNoGateway, "P6", edits{mutate.Skip("renew-unresumed")}},
 	{"with no resume, every slot gets a fresh SSRC", TestACrashAtTheEndOfAnOutageNeedsNoGateway, "P5", edits{mutate.Skip("renew-all")}},
 	{"a check brings the client's sequence", TestACrashAtTheEndOfAnOutageNeedsNoGateway, "P5", edits{mutate.Skip("sequence-by-check")}},
