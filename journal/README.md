@@ -114,6 +114,7 @@ These are the decisions that the rest builds on, in the order in which to read t
 - [Sockets without goroutines](gateway-sockets.md)
 - [What a gateway spends beside 300 workers](gateway-cost.md)
 - [A gateway that is behind](gateway-overload.md)
+- [One room's share of a gateway](one-copy-of-events.md)
 - [The admin API under real use](admin-api.md)
 - [A key for each customer](app-keys.md)
 - [Counting bytes through crashes](usage.md)
