@@ -40,7 +40,11 @@ func (e *Event) Decode() (*signalpb.Event, error) {
 }
 
 // page never changes its length, so that readers can use its first events while later ones are written.
-type page struct{ events []Event }
+type page struct {
+	events []Event
+	// readers is the number of a single event's, and 0 in a log.
+	readers int
+}
 
 // Log writes one room's events. Its zero value is ready, for one goroutine at a time.
 type Log struct {
@@ -51,7 +55,7 @@ type Log struct {
 // Add returns the selection of an event that is for many readers. It keeps the bytes.
 func (l *Log) Add(encoded []byte) Selection {
 	if l.page == nil {
-		l.page = &page{make([]Event, pageLength)}
+		l.page = &page{events: make([]Event, pageLength)}
 	}
 	l.page.events[l.count].Encoded = encoded
 	added := Selection{l.page, 1 << l.count, len(encoded)}
@@ -63,8 +67,8 @@ func (l *Log) Add(encoded []byte) Selection {
 }
 
 // Single is [Log.Add] for an event that few will read. On a shared page, such events would thin out everybody's selections.
-func Single(encoded []byte) Selection {
-	return Selection{&page{[]Event{{Encoded: encoded}}}, 1, len(encoded)}
+func Single(encoded []byte, readers int) Selection {
+	return Selection{&page{[]Event{{Encoded: encoded}}, max(readers, 1)}, 1, len(encoded)}
 }
 
 // Selection is some of the events of one page, in order. Its zero value has none. Any goroutine may read one that it was handed.
@@ -95,14 +99,21 @@ func (s Selection) Size() int { return s.size }
 
 // Overhead returns about how many bytes it takes to keep the selection, besides those of its events.
 func (s Selection) Overhead() int {
-	if s.Shared() {
+	if !s.single() {
 		return selectionCost
 	}
 	return selectionCost + singleCost
 }
 
-// Shared reports that the events come from a [Log].
-func (s Selection) Shared() bool { return s.page != nil && len(s.page.events) > 1 }
+// Share returns the bytes of the events that count against one reader: her part of a single event, and nothing of a [Log].
+func (s Selection) Share() int {
+	if !s.single() {
+		return 0
+	}
+	return s.size / s.page.readers
+}
+
+func (s Selection) single() bool { return s.page != nil && s.page.readers > 0 }
 
 // Pop takes the first event, of which there must be one.
 func (s *Selection) Pop() *Event {

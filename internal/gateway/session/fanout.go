@@ -40,7 +40,7 @@ func (r *Room) deliver(now time.Time, m *clusterpb.FromWorker, d *clusterpb.Deli
 	if hasEvent && audienceOf(m) >= crowd {
 		selected = r.fanOut.log.Add(d.GetEvent())
 	} else if hasEvent {
-		selected = feed.Single(d.GetEvent())
+		selected = feed.Single(d.GetEvent(), Recipients(m))
 	}
 	lingers := hasEvent && r.linger(now, m, event.GetJoined() != nil)
 	give := func(s *Session) {

@@ -7,13 +7,15 @@ import (
 	"github.com/lanternwork/lantern/internal/gateway/feed"
 )
 
+func forOne(event []byte) feed.Selection { return feed.Single(event, 1) }
+
 // Bug 4100. An event's bytes are shared, and what a socket keeps to find them must be counted, or be next to nothing.
 func TestSmallEventsCostAStalledClientNoMoreThanItsBacklog(t *testing.T) {
 	for name, c := range map[string]struct {
 		keep func([]byte) feed.Selection
 		most int
 	}{
-		"events of its own": {feed.Single, maxBacklog / 2},
+		"events of its own": {forOne, maxBacklog / 2},
 		"events of a crowd": {new(feed.Log).Add, maxBacklog / 8},
 	} {
 		w, event := newWire(), make([]byte, 12)
@@ -74,5 +76,27 @@ func TestClientsThatStallTogetherStayWithinOneBudget(t *testing.T) {
 	}
 	if left := budget.excess.Load(); left != 0 {
 		t.Errorf("%d bytes of the budget were not given back", left)
+	}
+}
+
+// Bug 4664.
+func TestASmallRoomsEventsCountOnceAgainstTheBudget(t *testing.T) {
+	const readers, events, size = 30, 200, 16 << 10
+	budget := new(Budget)
+	var all []*wire
+	for range readers {
+		w := newWire()
+		w.socket.output.budget = budget
+		w.open(0)
+		all = append(all, w)
+	}
+	for position := uint64(1); position <= events; position++ {
+		event := feed.Single(make([]byte, size), readers)
+		for _, w := range all {
+			w.socket.Account(1, position, position, event)
+		}
+	}
+	if spent := budget.excess.Load(); spent > events*size*3/2 {
+		t.Errorf("%d bytes of events have taken %d of the budget", events*size, spent)
 	}
 }

@@ -34,10 +34,7 @@ func (f *feedMessage) takes(epoch, first uint64, events feed.Selection) bool {
 
 // add returns by how much the weight has grown.
 func (f *feedMessage) add(last uint64, events feed.Selection) (grown weight) {
-	f.last, grown.all = last, events.Size()
-	if !events.Shared() {
-		grown.own = events.Size()
-	}
+	f.last, grown = last, weight{all: events.Size(), own: events.Share()}
 	if n := len(f.events); events.Len() > 0 && (n == 0 || !f.events[n-1].Extend(events)) {
 		f.events, grown = append(f.events, events), grown.plus(weight{events.Overhead(), events.Overhead()})
 	}

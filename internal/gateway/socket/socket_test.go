@@ -307,7 +307,7 @@ func FuzzOutput(f *testing.F) {
 			case 1:
 				keep := log.Add
 				if step[1]%4 == 3 {
-					keep = feed.Single
+					keep = forOne
 				}
 				w.socket.Account(7, position+1, position+2, keep(marshal(&signalpb.Event{Kind: &signalpb.Event_Metadata{Metadata: &signalpb.Metadata{Value: text}}})))
 				position, want = position+2, append(want, text)
