@@ -24,3 +24,5 @@ We weighed claiming the room again for its dead owner, which needs no new format
 **Cost.** One byte in each batch, and about 18 for each silent owner. The leader goes through the owners four times a second.
 
 **What cannot be known.** A worker that dies while the whole store is down, and whose room has no standby, takes its count with it. It is billed up to the start of the outage.
+
+Our first form set the list only in the round that made it, and that round is mostly idle and dropped. A model that tested it on real processes found bills 15 to 45% too high. The test had committed every round, and now drops one before each.

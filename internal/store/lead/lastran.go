@@ -16,10 +16,10 @@ import (
 // silentAfter is the silence from which an owner is listed, and how often the list is made.
 const silentAfter = 250 * time.Millisecond
 
-// silentOwners is what a term has been told by the leaders before it.
+// silentOwners has the list that a term began with, and its own.
 type silentOwners struct {
-	inherited []roomlog.LastRan
-	listed    time.Time
+	inherited, present []roomlog.LastRan
+	listed             time.Time
 	// lastCommitUs is the time of the last commit before the term. The owners that it does not list ran until then.
 	lastCommitUs int64
 }
@@ -35,19 +35,19 @@ func (s *silentOwners) lastRanUs(worker uint64) int64 {
 	return s.lastCommitUs
 }
 
-// listSilentOwners brings the header's list up to date.
+// listSilentOwners puts the list in the header. Each round needs that, since an idle one is dropped with its header.
 func (t *Term) listSilentOwners() {
-	if t.now.Sub(t.silent.listed) < silentAfter {
-		return
-	}
-	header := &t.pendingBatch.Header
-	t.silent.listed, header.Silent = t.now, nil
-	for worker := range t.table.Owners() {
-		if ranUs := t.ranUntilUs(worker, 0, false); header.Time-ranUs >= silentAfter.Microseconds() {
-			header.Silent = append(header.Silent, roomlog.LastRan{Worker: worker, Time: ranUs})
+	header, s := &t.pendingBatch.Header, &t.silent
+	if t.now.Sub(s.listed) >= silentAfter {
+		s.listed, s.present = t.now, nil
+		for worker := range t.table.Owners() {
+			if ranUs := t.ranUntilUs(worker, 0, false); header.Time-ranUs >= silentAfter.Microseconds() {
+				s.present = append(s.present, roomlog.LastRan{Worker: worker, Time: ranUs})
+			}
 		}
+		slices.SortFunc(s.present, func(a, b roomlog.LastRan) int { return cmp.Compare(a.Worker, b.Worker) })
 	}
-	slices.SortFunc(header.Silent, func(a, b roomlog.LastRan) int { return cmp.Compare(a.Worker, b.Worker) })
+	header.Silent = s.present
 }
 
 // lastRanUs returns until when the owner of a room that is being taken over ran it.

@@ -83,6 +83,9 @@ func TestALeaderThatNeverHeardADeadWorkerGoesByTheLeadersBeforeIt(t *testing.T) 
 			lead := func(length time.Duration, observe func()) {
 				for end := s.now.Add(length); ; s.beginNext() {
 					observe()
+					s.conclude() // This round is idle, and is dropped.
+					s.transcript, s.now = nil, s.now.Add(time.Millisecond)
+					s.term.Begin(s.now, s.now.UnixMicro())
 					s.term.round.changesHeader = true // A leader commits at each of its heartbeats.
 					s.conclude()
 					s.transcript = nil
