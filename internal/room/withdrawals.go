@@ -17,7 +17,12 @@ func (s *State) replacedBy(identity string) *logpb.DepartedParticipant {
 	if m == nil || s.Version() < version.Withdrawals {
 		return nil
 	}
-	return &logpb.DepartedParticipant{Participant: m.Participant.Id, TimedOut: joining.HashStart(m.Credentials.GetSecretHash()), Silenced: silencedSources(m)}
+	kept := &logpb.DepartedParticipant{Participant: m.Participant.Id, TimedOut: joining.HashStart(m.Credentials.GetSecretHash()), Silenced: silencedSources(m)}
+	if whole := s.Departure(m); whole.TransferToken != 0 { // She joins again with her transfer token, which must fit the record.
+		kept.TransferToken, kept.IssuedUs, kept.ExpiresUs = whole.TransferToken, whole.IssuedUs, whole.ExpiresUs
+		kept.Grants, kept.RejoinedAs = joining.SignedGrants(whole), whole.RejoinedAs
+	}
+	return kept
 }
 
 // Withdraw returns the entry that ends the session of a join which has been given up, if that has put another out. Otherwise it returns nil.
@@ -35,4 +40,11 @@ func (s *State) Withdraw(secret []byte) *logpb.Entry {
 func reinstate(record, replaced *logpb.DepartedParticipant) {
 	record.Participant, record.TimedOut, record.Silenced = replaced.GetParticipant(), replaced.GetTimedOut(), replaced.GetSilenced()
 	record.Continues, record.ContinuesMeetingId, record.MayContinue, record.Unanswered = 0, 0, false, false
+	if replaced.GetTransferToken() == 0 {
+		return
+	}
+	record.TransferToken, record.IssuedUs, record.ExpiresUs, record.RejoinedAs = replaced.TransferToken, replaced.IssuedUs, replaced.ExpiresUs, replaced.RejoinedAs
+	if record.Override == nil {
+		record.Grants = replaced.Grants
+	}
 }

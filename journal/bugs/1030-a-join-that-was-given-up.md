@@ -38,3 +38,5 @@ So no new rule was needed for a crash, a removal or a mute in between. If the la
 
 **What is left.** A phone that only vanishes withdraws nothing, and one that is cut off does so after the laptop has been told. No rule can tell those from a phone that is changing gateways, which is the attempt above.
 To hold the laptop's answer until the phone's session timed out would leave it dark for 30 s in any case. `TestAJoinWhoseClientVanishesOnceItIsLoggedReplacesNobody` is marked.
+
+A model that tested the fix found that somebody who had come by a move was refused at her rejoin, since the record kept the phone's token. It now gets her own back (`TestSomebodyWhoCameByAMoveJoinsAgainOnceHerReplacementIsWithdrawn`).

@@ -2658,7 +2658,7 @@ type Credentials struct {
 	TransferToken uint64 `protobuf:"fixed64,700,opt,name=transfer_token,json=pass,proto3" json:"transfer_token,omitempty"`
 	// As in the transport that it joined with. From version 7.
 	Agent bool `protobuf:"varint,860,opt,name=agent,proto3" json:"agent,omitempty"`
-	// The session that the join put out, as if that had timed out. Only its id, secret and silenced sources are set. From version 7.
+	// The session that the join put out, as if that had timed out. It has only what a rejoin needs. From version 7.
 	Replaced      *DepartedParticipant `protobuf:"bytes,950,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
