@@ -11,11 +11,16 @@ import (
 // so long after the gateway lost it is one that other gateways can reach.
 const strandedAfter = time.Second
 
+// staleVouch is how much longer than the gateway a worker that has stalled may take to miss a store that is down for both.
+const staleVouch = 500 * time.Millisecond
+
 // notifier tells clients why their changes wait, and when to try another gateway.
 type notifier struct {
 	g *gateway
 	// troubled holds the rooms whose clients may have a notice in force.
 	troubled map[*localRoom]bool
+	// notCutOff is when the gateway last took itself to be cut off from no shard.
+	notCutOff time.Time
 }
 
 func newNotifier(g *gateway) *notifier { return &notifier{g: g, troubled: map[*localRoom]bool{}} }
@@ -31,7 +36,11 @@ func (n *notifier) sweep(now time.Time, s *survey) {
 		return
 	}
 	rations := &n.g.rations
-	rations.refill(now, n.g.clients.count(), len(n.troubled) > 0, n.cutOff())
+	cutOff := n.cutOff()
+	if !cutOff {
+		n.notCutOff = now
+	}
+	rations.refill(now, n.g.clients.count(), len(n.troubled) > 0, cutOff)
 	if len(n.troubled) == 0 && n.calm(now, s) {
 		return
 	}
@@ -95,7 +104,8 @@ func (n *notifier) assess(now time.Time, r *localRoom, s *survey) session.Notice
 	case !available && owner.vouches(r.shard()):
 		return session.Notice{}
 	case v == shardCutOff:
-		return session.Notice{Wait: outage(v.reason()), Advise: true, Evict: cutOffMessage, MayBeDown: !s.vouched[r.shard()]}
+		mayBeDown := !s.vouched[r.shard()] || owner.dead && now.Sub(n.notCutOff) < staleVouch
+		return session.Notice{Wait: outage(v.reason()), Advise: true, Evict: cutOffMessage, MayBeDown: mayBeDown}
 	case v.unsure(), v == shardDown && s.byShard[r.shard()].lost() > 0:
 		// The room may have moved to a worker that cannot be heard from here.
 		return session.Notice{Wait: outage(v.reason()), Advise: true}

@@ -185,6 +185,19 @@ func TestAGatewayCutOffFromTheStoreKeepsOnlyWhomItCanServe(t *testing.T) {
 	})
 }
 
+// The store and her owner are lost together, and the other worker has stalled. A new era would not take her back on another connection.
+func TestAWorkersLateWordOnTheStoreCostsNoConnection(t *testing.T) {
+	inRig(t, 2, func(_ *testing.T, r *rig) {
+		c, _ := r.enter("r", 1)
+		r.workers[0].kill()
+		r.store.silent.Store(true)
+		c.advised()
+		time.Sleep(100 * time.Millisecond)
+		r.outage()
+		c.adviceWithin(2 * time.Second)
+	})
+}
+
 // Every other server may be lost, and a new era then takes back only those whose connection has held.
 func TestAGatewayThatHearsNobodyTakesNoClients(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
