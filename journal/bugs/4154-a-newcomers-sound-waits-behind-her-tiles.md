@@ -14,9 +14,9 @@ The table has a viewer who starts three HD tiles from the cache, as the median o
 | Her link, in Mbit/s | 2 | 3 | 4 | 5 | 6 | 10 | 100 |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | Audio gap, before | 217 | 217 | 218 | 217 | 214 | 138 | 30 |
-| After | 217 | 149 | 115 | 95 | 81 | 55 | 28 |
+| After | 217 | 149 | 115 | 95 | 81 | 59 | 28 |
 | Until all tiles have settled, before | 1,339 | 1,472 | 1,020 | 483 | 187 | 124 | 53 |
-| After | 954 | 1,641 | 468 | 274 | 237 | 208 | 181 |
+| After | 954 | 1,643 | 416 | 227 | 217 | 205 | 181 |
 
 | Those 70 people on real processes, three runs each | Before | After |
 | --- | --- | --- |
@@ -38,6 +38,8 @@ The runs before were played in turns with an earlier form of the fix, and those 
 | The brake is left to act on the same queue | What had been held back made a second surge, which gave an estimate to 22 of 40 links of 6 Mbit/s, where there had been 5, and to 8 of 10 Mbit/s |
 | 48 KB may queue even on a link that has been measured | No gap, but listeners lost twice as much speech at p90 |
 | It ends after 600 ms | What was still held left at once, and filled the queue |
+| The modelled queue is kept when the link proves faster | The link lay idle meanwhile. On 5 Mbit/s, 7 of 1,000 seeds of `TestDownlinkFallsAndComesBack` passed its 400 ms for a new viewer. The slowest now takes 366 ms, against 276 with no bound at all |
+| Every tile's keyframe goes ahead of any cached frames | No change |
 
 **Left.** A link of under 3 Mbit/s can still be filled once. So can any link by a screen, or in the first 3 s after a handoff, when pictures come first.
 

@@ -68,14 +68,21 @@ func (a *allowance) observe(at progress) {
 		start := at
 		start.bytes, start.arrived = a.trainFrom, a.trainArrived
 		if rate := at.rateSince(start); rate > a.shown/100*fasterPercent {
-			a.shown, a.filled = rate, false
+			a.learn(rate, false)
 		}
 	}
 	a.trainFrom, a.trainArrived = at.bytes, at.arrived
 }
 
+// learn takes a measurement. A link that is faster than was presumed has been so all along, and holds that much less.
+func (a *allowance) learn(rate int, filled bool) {
+	presumed := a.bytesIn(a.last - a.idle)
+	a.shown, a.filled = rate, filled
+	a.queued -= max(a.bytesIn(a.last-a.idle)-presumed, 0)
+}
+
 // absorbs takes the rate at which the link delivered behind a growing queue, and reports whether that queue is a burst that it keeps in bounds.
 func (a *allowance) absorbs(rate int, now time.Duration) bool {
-	a.shown, a.filled = rate, rate > assumedRate
+	a.learn(rate, rate > assumedRate)
 	return a.filled && a.bursting(now)
 }
