@@ -35,6 +35,8 @@ type brake struct {
 
 	surge                      // on trial
 	drained, end time.Duration // the trial
+	// failed says that video has been given up during it. After a false alarm the backlog would have gone by then.
+	failed bool
 	// When the trial began, and the newest arrival then.
 	applied time.Duration
 	alarm   progress

@@ -64,6 +64,7 @@ type Estimator struct {
 	repaired  time.Duration // when the share for repairs behind a backlog will be whole again
 	spilled   time.Duration // the last feedback that showed loss
 	cut       time.Duration // the last overload
+	braked    time.Duration // the last that a surge showed
 }
 
 // Start adopts an earlier estimate, such as a predecessor's. 0 stands for none.
@@ -128,6 +129,7 @@ func (e *Estimator) pace(now time.Duration) int {
 	case trial > 0 && (trial < e.estimate || e.estimate == 0):
 		return trial
 	case e.cross.shared:
+	case e.newest.sent < e.braked: // The wait for that queue is in busy already.
 	case e.cross.draining(e.newest) && !e.Probing(now):
 		return min(e.estimate, max(e.cross.measured, minEstimate)) / 2
 	case e.detector.queue > longQueue && !e.Probing(now):
@@ -150,6 +152,9 @@ func (e *Estimator) Ready(now time.Duration) bool {
 	allowed := e.estimate > 0 || e.allowance.ready(now)
 	return e.busy <= now+paceBurst && e.bursts.ready(now) && allowed
 }
+
+// GaveUp says that a camera's video has been dropped for waiting too long.
+func (e *Estimator) GaveUp(now time.Duration) { e.brake.failed = e.brake.pace(now) > 0 }
 
 // ExpectBurst says that a keyframe begins. For a moment Ready then bounds the queue of a link that has no estimate too.
 func (e *Estimator) ExpectBurst(now time.Duration) { e.allowance.until = now + burstLength }
@@ -284,20 +289,25 @@ func (e *Estimator) Feedback(p feedback.Packet, now time.Duration) bool {
 		e.Start(e.allowance.shown / 100 * measuredPercent)
 	}
 	// A probe or a keyframe that fills a link of about the known rate is no news.
-	if alarm.rate > 0 && (e.estimate == 0 || alarm.rate < e.estimate/100*fallPercent) {
+	switch {
+	case alarm.rate > 0 && (e.estimate == 0 || alarm.rate < e.estimate/100*fallPercent):
 		e.surged(alarm, now)
-	} else if e.brake.refuted(e.newest, now) {
+	case e.brake.refuted(e.newest, now):
 		e.brake.release(now)
 		e.busy = min(e.busy, now)
+	case e.brake.failed:
+		e.surged(e.brake.surge, now)
 	}
+	e.brake.failed = false
 	return e.estimate != estimate || e.granted != granted
 }
 
 func (e *Estimator) surged(s surge, now time.Duration) {
-	confirmed := e.brake.confirms(s)
+	confirmed := e.brake.confirms(s) || e.brake.failed
 	e.busy = max(e.busy, e.brake.apply(s, e.newest, e.history.inFlight(), now))
 	e.prober.rate = 0
 	if confirmed {
+		e.braked = now
 		e.overloaded(s, e.newest, now)
 	}
 }

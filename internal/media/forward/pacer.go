@@ -74,6 +74,7 @@ func (pc *pacer) hold(s *slot, p *Packet, now time.Duration) bool {
 	}
 	pc.member.wake(now)
 	if s.playing().layer.tooLate(p) {
+		pc.member.downlink.GaveUp(now)
 		s.abandon()
 	}
 	return true
