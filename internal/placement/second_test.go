@@ -193,3 +193,29 @@ func TestStandbysThatDrainTogetherAreReplacedOneAtATime(t *testing.T) {
 		t.Errorf("the second was replaced %v after the first", f.time.Sub(named.since))
 	}
 }
+
+// Bug 4610. Workers and clients of the last release keep no pair to a second standby, and learn of a new first in their media.
+func TestATakeoverGoesToANewFirstStandbyThoughAGatewayIsSilent(t *testing.T) {
+	f := laidOut(t, 6, 1, 2)
+	f.populate(60, 10)
+	firsts, seconds := maps.Clone(f.standbys), maps.Clone(f.seconds)
+	f.GatewaySilentSince(f.time)
+	f.kill(f.members[0])
+	f.run(4 * time.Second)
+	owner, newFirsts := f.members[2], map[string]*member{}
+	for name, first := range f.standbys {
+		if f.owners[name] == owner && first.member != firsts[name].member && first.member != seconds[name].member {
+			newFirsts[name] = first.member
+		}
+	}
+	if len(newFirsts) == 0 {
+		t.Fatal("no room has a first standby that is new to its clients")
+	}
+	f.kill(owner)
+	f.emptied(owner)
+	for name, first := range newFirsts {
+		if f.owners[name] != first {
+			t.Errorf("%s went to worker %d, and released clients have a pair only with %d", name, f.owners[name].id(), first.id())
+		}
+	}
+}

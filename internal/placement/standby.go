@@ -47,10 +47,15 @@ type standbys struct {
 	standbyOfLog bool
 }
 
+// checkingFirst reports that the clients have had no time to check the first, whether they hear of it by signalling or in their media.
+func (p *Placer) checkingFirst(r *room) bool {
+	return r.firstIsNew && p.now.Sub(r.standbySince) < standbyLead //mutant:second-preferred
+}
+
 // onlySecondPaired reports that some clients may have yet to check the first.
 func (p *Placer) onlySecondPaired(r *room) bool {
 	untold := !p.gatewaySilent.IsZero() && r.standbySince.After(p.gatewaySilent)
-	return r.firstIsNew && (p.now.Sub(r.standbySince) < standbyLead || untold) //mutant:second-preferred
+	return p.checkingFirst(r) || r.firstIsNew && untold
 }
 
 // Standbys names those of a room. Either may be nil.
@@ -345,7 +350,8 @@ func (p *Placer) readyStandby(r *room) *worker {
 func (p *Placer) pairedWorker(r *room) *worker {
 	paired := []*worker{r.standby}
 	paired = append(paired, r.second) //mutant:second-takes-over
-	if p.onlySecondPaired(r) {
+	// After that the first is the better hope, since workers and clients of the last release keep no pair to the second.
+	if p.checkingFirst(r) {
 		slices.Reverse(paired)
 	}
 	paired = slices.DeleteFunc(paired, func(w *worker) bool {
