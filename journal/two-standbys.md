@@ -62,5 +62,5 @@ A worker's loss changes the standbys of half as many rooms again, at the same pa
 ## What is left
 
 - With only two zones the second standby is in the owner's. If a move then replaces the first, and the owner's zone is lost before the routes have arrived, clients need a gateway.
-- Clients confirm only the first standby. So somebody behind a frozen gateway hears of a new second only at her next gateway, or when the first changes. She keeps her first meanwhile.
-- Released clients keep one pair. A browser of the last release needs a gateway if its owner crashes in the second before a planned move, since the room then goes to the standby that it has just dropped.
+- Clients confirm only the first standby. So a new second is [posted to everybody twice](bugs/4611-a-new-second-standby-was-not-posted.md). Somebody behind a frozen gateway who loses both hears of it only at her next gateway, or when the first changes. She keeps her first meanwhile.
+- Released clients and workers keep one pair. Their people may need a gateway if the owner crashes within a second of the naming of a new first standby, as before a planned move, since the room then [goes to the second](bugs/4610-a-takeover-went-to-an-unpaired-second.md).

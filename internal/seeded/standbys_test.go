@@ -442,3 +442,30 @@ func TestACrashAtTheEndOfAnOutageNeedsNoGateway(t *testing.T) {
 }
 
 func TestEveryMishapAtEveryStepOfAHandoffToAStandby(t *testing.T) { playEveryMishap(t, 1) }
+
+// Bug 4611. No client confirms the second standby, so the owner cannot tell whose gateway has frozen.
+func TestANewSecondStandbyIsPostedToEverybodyTwice(t *testing.T) {
+	const talkerSlots = 3 // Each carries a copy.
+	withStandbys(t, func(w *World, r *Room) {
+		before := r.Clients[0].transport.route
+		for _, c := range r.Clients {
+			c.transport.posted = nil
+		}
+		w.workerOf(w.Store.table.Room(r.name).StandbyDetails.GetSecond()).Kill()
+		w.Until(func() bool { return r.Clients[0].transport.route.SecondStandby != before.SecondStandby })
+		now := r.Clients[0].transport.route
+		expect(t, "the first standby", now.Standby, before.Standby)
+		for _, wait := range []time.Duration{1500 * ms, 3 * second} {
+			w.Run(wait)
+			for _, c := range r.Clients {
+				copies := 0
+				for _, route := range c.transport.posted {
+					if route.SecondStandby == now.SecondStandby {
+						copies++
+					}
+				}
+				expect(t, "the posted routes that name it", copies, 2*talkerSlots)
+			}
+		}
+	})
+}

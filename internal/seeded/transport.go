@@ -100,6 +100,9 @@ func (t *simTrack) description() *signalpb.Track {
 
 // simTransport is a client's end of one media connection, under one set of keys.
 type simTransport struct {
+	// posted are the routes that have come in the media.
+	posted []*signalpb.Route
+
 	c           *Client
 	counter     uint64
 	description *signalpb.Transport
@@ -209,6 +212,7 @@ func (t *simTransport) follow(route *signalpb.Route, seamless bool) {
 func (t *simTransport) followPosted(payload []byte) {
 	var m signalpb.ServerMessage
 	t.c.w.Require(proto.Unmarshal(payload, &m) == nil && m.GetRoute() != nil, "P6", "%s is posted something other than a route", t.c.name)
+	t.posted = append(t.posted, m.GetRoute())
 	if t.c.attachment != 0 || t.route == nil {
 		return
 	}

@@ -41,8 +41,10 @@ func (t *transports) postRoutes() {
 		t.tickWithin(wait) // The next tick could be a second later, and until then she would not outlast a crash.
 	}
 	var due []uint32
+	forSecond := t.takeSecondPost()
 	for id, p := range t.people {
-		if t.lacksSignalling(p) { //mutant:post-routes
+		lacksSignalling := t.lacksSignalling(p) //mutant:post-routes
+		if lacksSignalling || forSecond && !p.peer.Transport.Relayed {
 			due = append(due, id)
 		}
 	}
@@ -50,6 +52,19 @@ func (t *transports) postRoutes() {
 	for _, id := range due {
 		t.postRoute(t.people[id])
 	}
+}
+
+// takeSecondPost reports that it is time to post a new second standby. Clients confirm only the first, so anybody may lack it.
+func (t *transports) takeSecondPost() bool {
+	now := t.clock()
+	due := len(t.secondPosts) > 0 && now >= t.secondPosts[0]
+	if due {
+		t.secondPosts = t.secondPosts[1:]
+	}
+	if len(t.secondPosts) > 0 {
+		t.tickWithin(max(t.secondPosts[0]-now, busyTickInterval))
+	}
+	return due
 }
 
 // lacksSignalling also holds if she has not acted on her route. A session can outlast its client's connection by many seconds.

@@ -15,6 +15,8 @@ type standbys struct {
 	standby, second *logpb.Worker
 	// appointed is when the first was named.
 	appointed time.Duration
+	// secondPosts are the times at which everybody is yet to be posted her route, for a second that was named by itself.
+	secondPosts []time.Duration
 	// dismissals counts how often each worker has ceased to be either.
 	dismissals map[uint64]uint64
 }
@@ -43,6 +45,8 @@ func (s *standbys) replace(first, second *logpb.Worker, now time.Duration) (news
 	newFirst, newSecond := first != nil && first.Id != s.standby.GetId(), second != nil && second.Id != s.second.GetId()
 	if newFirst {
 		s.appointed = now
+	} else if newSecond {
+		s.secondPosts = []time.Duration{now + postAfter, now + 2*postAfter} // One may be lost.
 	}
 	s.standby, s.second = first, second
 	return newFirst || newSecond
