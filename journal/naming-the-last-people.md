@@ -2,7 +2,7 @@
 
 ## The problem
 
-A run of one cell gave percentiles, and its tail was traced by joining the servers' logs by hand. Those logs do not name standbys, so whether somebody had a pair with her new owner had to be inferred.
+A run of one cell gave percentiles, and its tail was traced by joining the servers' logs afterwards. Those logs do not name standbys, so whether somebody had a pair with her new owner had to be inferred.
 
 ## The choices
 

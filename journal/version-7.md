@@ -30,7 +30,7 @@ Two models that wrote none of the changes read each changed fault test. They pla
 
 | Change | What it now accepts |
 | --- | --- |
-| The seeded sleeper ([4391](bugs/4391-a-sleeper-outlasted-the-log.md)) | A rejoin after a long sleep behind a connection that a real gateway would have closed. P2 allows that |
+| The seeded sleeper ([4391](bugs/4391-a-sleeper-outlasted-the-log.md)) | A rejoin after a long sleep behind a connection that a real gateway would have closed. P2 allows that. The excuse has since been removed |
 | The mutant `written-off` | It breaks two rules at once. A unit test catches the first alone |
 | The simulator's tap | The offer of a fresh SSRC on one that its client has left, after a crash in an outage and before her resume. That is [open bug 4481](bugs/4481-a-route-goes-on-a-left-ssrc.md) |
 | The change-over to cells | Two minutes for a room's return. A test of placement holds the bug that this could hide |
@@ -55,7 +55,6 @@ Two models that wrote none of the changes read each changed fault test. They pla
 - By reading, a crash can give a room to a worker that an operator has drained (`pairedWorker`).
 - After empty disks, one of six rooms with a live owner lacked one of its two people 10 s later.
 - When 30 workers were killed together on three busy cores, 36 of 108 people lacked video for over 2 s.
-- Seed 212 of `TestRandomSchedulesOfOnlookers` lets somebody who was present past a waiting room. It may be the checker's fault.
 - With CI and eight other jobs on one machine, four tests failed once each. One kill cost `rtc-node` 2.3 s of picture, which may be `keyframeTimeout`. A worker with a narrow link got nine rooms where eight fit. A cell's hint was wrong, probably since its 250 ms ran out. The run of a lost zone was void, since its generator stalled.
 
 **Restores and bills**
@@ -79,3 +78,51 @@ Two models that wrote none of the changes read each changed fault test. They pla
 - The Go SDK with one connection drops what it sends in the first 50 ms after its join.
 
 **Not played:** wrong clocks, TURN, drains in a WHIP handshake, faults of a webhook's endpoint, and most of the runbook.
+
+## The second round of fixes
+
+These followed 4a37e7cd, and are the bugs from 4600 to 4742 and the older ones that they name. Three other models tested them on real processes, and their nine finds were fixed or narrowed.
+
+### Changed tests
+
+Another model checked each of these, mostly by reading. It was never the one that wrote the change.
+
+| Change | What it now accepts or asks |
+| --- | --- |
+| `owner/qualities_test.go` | **Looser:** good news of somebody whose quality was unknown may wait. Two new cases forbid other waits |
+| P1's checker ([1030](bugs/1030-a-join-that-was-given-up.md)) | **Looser:** a replaced session may join again if its replacement was withdrawn |
+| The checker of eras | **Looser:** a call's refusal may be logged before a log's first meeting |
+| An overtaken packet ([4702](bugs/4702-an-overtaken-packet-counted-as-wrong.md)) | **Looser:** it is `late_media`, which the controls may discount, and no longer `wrong_media` |
+| The simulator's last reads ([4700](bugs/4700-a-run-that-was-cut-short-left-no-report.md)) | **Looser:** its budget binds only until the record is closed |
+| The simulated publisher ([4205](bugs/4205-false-alarms-of-the-simulator.md)) | It sends less behind a thin uplink |
+| The seeded gateway and worker ([4391](bugs/4391-a-sleeper-outlasted-the-log.md)) | They have the real timeouts, so no request is over 15 s late on an open connection |
+| The checker of removals ([4721](bugs/4721-the-checker-could-not-order-one-commit.md)) | It orders a removal and a join by position |
+| The tap, the path control and stalls of a core ([4481](bugs/4481-a-route-goes-on-a-left-ssrc.md), [4202](bugs/4202-excuses-wider-than-the-promises.md)) | They excuse less |
+| LiveKit's gaps, repeats, folded updates and bots (2660, 2663, 4045, 4133, 4522, 4740) | Their simulated clients, gateways and owners do what the fixes rely on. The test of the owner's copies of datagrams went with those |
+| Placement's tests of standbys, terms, cells, mass losses and stolen time | They follow the new rules. Crossed loans get 40 s, where they had 80 to 120. The transcripts in `store/lead` were not read line by line |
+| Two tests of old disks in `store/lead` | They start from another basis |
+| The gateway's grid and flow, three tests of standbys, and the mutant `post-routes` | They are as strict or stricter |
+
+**Nobody else checked these:**
+
+- The socket's test of small events has new types and tighter bounds. Its bound for a crowd was first guessed at 256 KiB, which it missed by 0.3%, and is now 512.
+- The seeded gateway can keep lists, its heartbeats have their era, and its client records posted routes. LiveKit's fake wire and `FuzzOutput` take the new kinds of output.
+- The marked test of bug 1012 was replaced by end-to-end cases, and that of bug 320 compares real ids.
+- Three tests asked for no standby after a meeting's end, one for no estimate of a bill, and a row of `TestTheLaterRecordWins` for the other outcome. The fixes reversed them.
+- The test of how far a successor works out its packets' places was rewritten for bug 4742.
+- The tests of the forced collection went with it. A new test's bound of 800 ms on the probes became a bound on their rate.
+- The simulator judges a noisy fleet sooner, decodes logs outside a room's lock, and counts fewer people in `first_frame`.
+
+Many new tests ran 20 to 300 times, and not 1,000.
+
+### More leads that nobody has followed
+
+- A stale entry in a header's list of silent owners could bill too little.
+- A withdrawal reinstates only the last session that was replaced, and goes back no further.
+- A claim that goes to a dead standby may count as a second crash.
+- A gateway that one room overloads may never shed.
+- LiveKit's tokens can grow by 30 KB, and a mass resume of its clients could spend the sockets' budget.
+- In one run, 3 of 3,000 readers who had been cut off were told within 20 s that the log no longer reached back. It did not repeat.
+- By reading, an idle slot is past its reach at a room's third crash.
+- In [the runs on separate machines](where-the-time-goes.md), one kill had a median gap of 500 ms, and one loop stood still for 100 ms while it took nine drained rooms. Neither was traced.
+- No tester ran browsers against two standbys. Only the SDK's own tests do.

@@ -6,7 +6,7 @@
 
 **Cause.** An event's bytes were shared, but each socket kept a slice header for it, which its backlog did not count.
 
-**Fix.** A room writes its events on shared pages, and a socket keeps a bit for each (ec9aa257). What a socket keeps for itself is counted, and one budget bounds the sum (c3643759). The probe now peaks at 438 MiB. [The decision](../one-copy-of-events.md) has the figures and what failed.
+**Fix.** A room writes its events on shared pages, and a socket keeps a bit for each (ec9aa257). What a socket keeps for itself is counted, and one budget bounds the sum (c3643759). The finder's case now peaks at 438 MiB. [The decision](../one-copy-of-events.md) has the figures and what failed.
 
 **Cost.** Once that budget is spent, a client with over 64 KiB of its own is cut off, and resumes.
 

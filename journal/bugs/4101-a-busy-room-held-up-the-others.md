@@ -6,7 +6,7 @@
 
 **Cause.** The poller's few goroutines waited for the large room's lock, which was held while events were handed out. Its sockets also stood in one line with everybody else's.
 
-**Fix.** What finds a room's lock taken is left in the room's mail, and half of the poller's turns go round the rooms (c3643759, c4fa28ed). A room that has most of the backlog no longer makes the gateway refuse others' joins. The probe's worst wait fell from 2,193 to 24 ms.
+**Fix.** What finds a room's lock taken is left in the room's mail, and half of the poller's turns go round the rooms (c3643759, c4fa28ed). A room that has most of the backlog no longer makes the gateway refuse others' joins. In the finder's case the worst wait fell from 2,193 to 24 ms.
 
 **Cost.** Some allocations for each request, and a look-up for each turn. [The decision](../one-copy-of-events.md) has the figures. The first form of the round caused [bug 4663](4663-small-rooms-starved-a-large-one.md).
 

@@ -33,7 +33,7 @@ The runs before were played in turns with an earlier form of the fix, and those 
 
 | Form | Result |
 | --- | --- |
-| The bound holds for all video, always | The probe passed. But it held back screens and their repairs, and kept a queue standing that the estimator took for overload |
+| The bound holds for all video, always | The finder's case passed. But it held back screens and their repairs, and kept a queue standing that the estimator took for overload |
 | It holds only when a tile starts | Live keyframes of several cameras still filled the queue, in one run of two |
 | The brake is left to act on the same queue | What had been held back made a second surge, which gave an estimate to 22 of 40 links of 6 Mbit/s, where there had been 5, and to 8 of 10 Mbit/s |
 | 48 KB may queue even on a link that has been measured | No gap, but listeners lost twice as much speech at p90 |

@@ -1,6 +1,6 @@
 # 4661. The kernel kept gigabytes for a gateway's slow readers
 
-**Found by** a model that fixed [bug 4100](4100-small-events-took-gigabytes.md). That bug's probe had cut the kernel's buffers down, and so could not show it.
+**Found by** a model that fixed [bug 4100](4100-small-events-took-gigabytes.md). The case that showed that bug had cut the kernel's buffers down, and so could not show it.
 
 **Showed as** 2,247 MiB in send buffers beside a process of 341 MiB, when a room of 3,000 used its burst of messages. A cgroup counts both.
 
