@@ -4,7 +4,7 @@
 
 **Showed as** gaps of up to 677 ms in planned moves, for people whose gateway had frozen together with the store's leader. The rooms went to standbys that those people had not heard of.
 
-**Cause.** The rule of [bug 2751](2751-planned-moves-behind-a-silent-gateway.md) went by the gateways that had greeted the term, and a frozen one never does. All else that holds a planned move back was in the last leader's memory too.
+**Cause.** The rule of [bug 2751](2751-moves-behind-a-silent-gateway.md) went by the gateways that had greeted the term, and a frozen one never does. All else that holds a planned move back was in the last leader's memory too.
 So its successor drained during a takeover, evened out the fleet in the middle of an upgrade, gave rooms back to a worker that had just shed them, and forgot a pile.
 
 **Fix.** A gateway keeps a link to every node of the store. A term now begins with those links, and takes each gateway to be silent until it hears from it. A healthy one answers within a round trip.
