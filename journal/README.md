@@ -64,7 +64,7 @@ These are the decisions that the rest builds on, in the order in which to read t
 - [What a takeover waits for](takeover.md)
 - [Keyframes, and the publisher's throttle](keyframes.md)
 - [Rolling slots ahead of a crash](rolling-ahead.md)
-- [Standbys](standbys.md), [choosing them](choosing-standbys.md), [detours](detours.md), [routes in the media](routes-in-the-media.md), and [what is left to do after the claim](after-the-claim.md)
+- [Standbys](standbys.md), [why there are two](two-standbys.md), [choosing them](choosing-standbys.md), [detours](detours.md), [routes in the media](routes-in-the-media.md), and [what is left to do after the claim](after-the-claim.md)
 - [Parity for distant people, and for the first keyframe after a crash](parity.md)
 - [Fetching what went to a failed worker](fetching.md)
 - [Five ways to resume video on lossy links, and where each millisecond of a crash goes](viewers-in-doubt.md)
@@ -197,7 +197,7 @@ These are the decisions that the rest builds on, in the order in which to read t
 - [Checking upgrades, and faults in a row](mixed-faults.md)
 - [The benchmarks up to the first release](performance.md)
 - [A cluster in virtual time](simulation.md)
-- [The simulator's cluster and runner](simulator.md)
+- [The simulator's cluster and runner](simulator.md), and [naming the last people](naming-the-last-people.md)
 - [Measuring what people see](what-people-see.md)
 - [Simulated clients that send like browsers](simulated-browsers.md)
 - [A cheaper generator](generator-cost.md)

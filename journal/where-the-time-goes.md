@@ -101,7 +101,7 @@ Each row is one run, on fresh machines. The hosts differed more than the builds,
 The fifth row's workers had four cores a machine, which is too few beside a tunnel: the machine that took the paused room was idle for 11% of the time. Its change sent a room's nominations and reports first, and its talker slots' probes up to 10 ms later. It showed no gain, and was not kept.
 
 **The sixth row is the only one in which every crash met its target,** the zone included. No tile was paused, no healthy worker was failed, no drain was judged slow, and all 270 planted gaps were found. Workers' machines dropped 6,397 packets in the whole run, where the second row's dropped 61,817.
-Its bystanders had gaps of 205 to 415 ms. One gateway's host withheld 58% of its time, which probably explains the slow acknowledgements. The examples of its refusals came after the zone's loss, when four gateways held 15,000 people each under a limit of 20,000 open files.
+Its bystanders had gaps of 205 to 415 ms. One gateway's host withheld 58% of its time, which probably explains the slow acknowledgements. The examples of its refusals came after the zone's loss, and were probably [bug 4680](bugs/4680-a-full-gateway-refused-joins.md).
 Most of its largest incidents were lantern's own, and came from [bug 3270](bugs/3270-a-postponed-collection-stops-the-loops.md).
 
 The seventh row has the first half of that fix, but its hosts were too poor to show a gain. Its largest incidents were on two workers' machines whose hosts withheld 40 to 65% at those moments.
@@ -126,8 +126,118 @@ Its hosts were also far poorer. They withheld 10 to 14% from the median machine,
 
 Three clients' machines lost 40 to 56% of their time after the zone's loss, and each dropped 180,000 to 340,000 packets in 54 s. The examples of the violations went with the report, so we cannot say that they were on those machines.
 
+## With two standbys and paced takeovers
+
+Fourteen more runs went with the fixes of bugs 4150 to 4154 and 4600 to 4742, which cite them by their numbers here. All but run 6 were on separate machines, at an MTU of 1,500.
+The hosts changed from hour to hour, so we never had old and new in turns on separate machines. Each bug's file says what its fix gained by itself, mostly in virtual time or on one machine.
+
+**Two things in the method changed, and both flatter the later runs.**
+
+- From run 2 on we started more machines than we needed, timed short sleeps on every core for 5 to 20 s, and left out the worst 9 to 22%. Before run 11 we also left out those that had lost over 8% in run 10.
+- Machines have four cores. One cell had 3 for the store, 6 for gateways, 15 for clients, and 15 for workers. From run 8 on it had 18 for workers, since all of run 7's incidents were on one machine with three workers.
+
+The checker became stricter in two rules (bug 4202) and [relabelled one kind](bugs/4702-an-overtaken-packet-counted-as-wrong.md) between runs 5 and 7, and [its controls became cheaper](bugs/4701-the-controls-loaded-the-machines.md). The scenarios did not change. About 2% of the people had media.
+
+**Keeping the cores awake is no cure** for withheld time, which answers question 7. A task of the lowest priority on each core took the worst of twelve machines from 32, 33 and 9% withheld to 6, 4 and 0%, in turns. But its sleeps that were over 10 ms late rose from 11 to 33, and those of the others from 1 to 16. So we left it.
+
+### Every run of one cell
+
+Counts are judged, with the raw ones in brackets. No run lost or reordered a change, reused an index, ended a call or failed a healthy worker. Runs 1 and 2 have the same servers.
+
+| Run | Build | Withheld from the median worker's and client's machine | Verdict | Bystanders | Slow drains | Unexplained gaps | A zone: p99; last | Worst kill, p99 | A freeze, p99 | Calm ack p99; join p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Target | | | | 0 | 0 | 0 | 900; 2,000 | 200 | 500 | 100; 1,000 |
+| 1 | 4a37e7cd | 22%; 16% | Failed | 506 (1,422) | 0 (5) | 361 (608) | 686; 4,049 | 354 | 508 | 354; 533 |
+| 2 | f9dfbe59, with a trace | 2%; 3% | Failed, with 3 `slow_recovery` | 1,767 (1,821) | 0 (481) | 6 (31) | 2,736; 4,828 | 228 | 497 | 77; 262 |
+| 7 | 57bda819 | 4%; 6% | Failed | 129 (144) | 59 (59) | 0 | 541; 1,234 | 160 | 410 | 46; 161 |
+| 8 | bc32ec18 | 11%; 16% | Failed | 460 (2,329) | 22 (894) | 0 (164) | 655; 785 | 615 | 421 | 196; 498 |
+| 10 | a6472b14 | 3%; 3% | Failed | 46 (60) | 0 | 0 | 965; 994 | 221 | 305 | 62; 184 |
+| 11 | 8d934030 | 4%; 7% | **Passed** | 0 (76) | 0 | 0 | 741; 877 | 171 | 303 | 63; 157 |
+| 12 | 216067f1 | 6%; 8% | Failed | 104 (319) | 19 (38) | 20 (32) | 854; 1,008 | 252 | 404 | 79; 450 |
+
+Run 11 is the first cell that has passed on separate machines, and it met every target. **It has not passed three times in a row.**
+Of run 10's 46 bystanders, 45 were on one machine whose host withheld about half of its time just then. Each of run 12's twelve largest incidents was on a clients' machine that lost 150 to 210 ms of a core.
+
+### The tables, before and after
+
+Times are milliseconds from the fault. "a / b / c" is when half of the successors' machines had finished, when 90% had, and when the last had. The limits and the shares are counted as under [Method](#method).
+
+| One cell | A room of 1,500 is killed: run 2 | Run 11 | A zone freezes in a drain: run 2 | Run 11 |
+| --- | --- | --- | --- | --- |
+| People; machines that took them | 2,892; 10 | 2,727; 11 | 18,847; 10 | 19,077; 12 |
+| **The gap: p50 / p99 / longest** | **118 / 228 / 230** | **125 / 171 / 173** | **499 / 2,736 / 4,828** | **422 / 741 / 877** |
+| The limit for the last person | 57 | 57 | 153, or 383 with a verdict of 300 | The same |
+| The claim has committed | 12 / 12 / 14 | 14 / 15 / 15 | 349 / 349 / 349 | 357 / 357 / 357 |
+| Everybody is nominated | 31 / 97 / 230 | 41 / 50 / 173 | 618 / 1,642 / 4,828 | 533 / 810 / 877 |
+| Everybody has a first packet | 31 / 97 / 230 | 42 / 50 / 173 | 787 / 3,217 / 4,828 | 544 / 840 / 877 |
+| Until the 90%: computing; sending; withheld; waiting | 15%; 46%; 1%; 39% | 13%; 33%; 6%; 48% | 18%; 50%; 4%; 28% | 13%; 34%; 3%; 49% |
+| On disk; the store's machines on disk | 0; 29% | 0; 5% | 0; 10% | 0; 5% |
+| Packets that they dropped | 0 | 0 | 26,006 | 0 |
+| Why the last were last | More work: the room of 1,500 | The same, on a machine that lost 16% | They had no pair, and waited for a frozen gateway | Not traced; the last machine lost 10% |
+
+Part of the fall in sending is the cheaper controls.
+
+**The whole fleet, run 14,** played `fleet-cells.yaml` unchanged at 216067f1, on 420 machines: 30 for the store, 60 for gateways, 180 for workers and 150 for clients. It took 316 s. **It failed.**
+The hosts withheld 3% from the median machine, over 10% from 37, and 56% from the worst. No change was lost or reordered, no index was used twice, no call ended, and no healthy worker was failed.
+
+| | The busiest worker is killed | The largest room's worker is paused | Twelve workers are killed | A zone is paused during an upgrade |
+| --- | --- | --- | --- | --- |
+| People; machines that took them | 3,068; 11 | 2,936; 12 | 21,879; 84 | 192,691; 119 |
+| **The gap: p50 / p99 / longest** | **46 / 160 / 161** | **319 / 412 / 412** | **60 / 186 / 499** | **460 / 651 / 2,971** |
+| The same at 03e561a1† | 87 / 292 / 554 | 439 / 924 / 1,146 | 88 / 768 / 5,904 | 584 / 2,589 / 12,016 |
+| The limit for the last person; the target for p99 | 57; 200 | 127; 500 | 57; 200 | 153; 900 |
+| The claim has committed | 18 / 20 / 20 | 221 / 221 / 221 | 24 / 31 / 31 | 382 / 419 / 425 |
+| Everybody is nominated | 40 / 46 / 161 | 239 / 268 / 412 | 68 / 111 / 191 | 559 / 956 / 2,278 |
+| Everybody has a first packet | 40 / 46 / 161 | 412 / 604 / 624 | 69 / 316 / 424 | 585 / 1,025 / 2,328 |
+| Until the 90%: computing; sending; withheld; waiting | 12%; 36%; 2%; 51% | 10%; 36%; 3%; 51% | 11%; 36%; 3%; 49% | 14%; 39%; 2%; 44% |
+| On disk; the store's machines on disk | 0; 12% | 0; 14% | 0; 14% | 0; 9% |
+| Packets that they dropped | 0 | 0 | 0 | 4,376 |
+| Why the last were last | More work: a room of 1,500 | The same | They waited for a keyframe | Five waited for signalling, for up to 2,328. The longest gaps began 3 s after the fault, on one clients' machine |
+
+The paused worker's phases go on past its longest gap. We did not trace who had those late first packets.
+
+| Single requests | Count | p50 | p99 | The limit | The target for p99 |
+| --- | --- | --- | --- | --- | --- |
+| A change, outside faults ([hop by hop](hops.md)) | 24.6 million | 31 | **128** | 9 | 100 |
+| A join | 748,587 | 63 | 388 | 25 | 1,000 |
+| A drained person's gap, when 50 workers are upgraded | 91,616 | 30 | **220** | 57 | 200 |
+
+| Violations | Judged | Raw | What we know |
+| --- | --- | --- | --- |
+| `bystander_hit`; `unexplained_gap`; `slow_first_picture`; `late_media` | 2,552; 709; 6; 0 | 6,701; 3,456; 13; 401 | [Bug 4761](bugs/4761-what-the-whole-fleet-still-misses.md) |
+| `slow_drain` | 1,922 | 2,991 | 1,209 were one room of 1,500, at up to 229 ms |
+| `refused_with_quorum` | 5 | 5 | Joins to large rooms, near the end of the zone's loss |
+
+### One cell, pushed until it breaks
+
+The scenarios are `scenarios/bench/limit-*.yaml`. Each was played once, on the build of its hour, and the pairs of faults twice. No run lost a change, reused an index or ended a session.
+
+| Run | Push | It held | What gave way first |
+| --- | --- | --- | --- |
+| 5, at d0ac8bc5 | From 60,000 to 120,000 people | To 90,000, with a kill's p99 at up to 326 | From 92,000 some seconds' acknowledgements took over 1 s. From 105,000 joins were refused as `FULL`. At 119,000 a gateway's and a client's machine dropped packets, and calls had gaps of up to 16 s: [bug 4760](bugs/4760-a-cell-whose-network-is-full-collapses.md) |
+| 13, at 216067f1 | From 2% to 12% with media | To 650,000 packets a second, with a kill's p99 at up to 336 | At 790,000, joins were refused and calls had gaps of up to 30 s. That is the same bug |
+| 6, at 2fb2baa0 | Four rooms of 1,500 with media, 80 ms away, on one machine of 32 cores | A drain had a p99 of 91, a kill 208, a freeze 501 and a zone 672 | Nothing of lantern's. The run was void, since the host withheld 13% and the generator ran late after the last fault |
+| 4, at d0ac8bc5 | Slow disks | One disk at 50 operations a second held nobody up, even the leader's. With all at 300, a change took 51 at p50, and with all at 60, 160 | At 15 a commit took over 500 ms, and changes waited longer and longer, up to 11 s. A kill's p99 was 995. Planned moves gave gaps of seconds, so [balance now waits](bugs/4626-moves-for-balance-in-a-storm.md) |
+| 3, at d0ac8bc5 | Faults in pairs | A successor's freeze, and a freeze with the leader or a gateway, had a p99 of 438 to 569 | A kill 2 s after a zone's freeze had 2,351. A zone's kill had 4,882, since its 30,000 clients [jammed the other gateways](bugs/4681-a-crashed-gateways-clients-jammed-the-others.md) |
+| 9, at bc32ec18 | The same, on poor hosts | Every fault's p99 was under 640, and that kill's 426 | It failed for 821 bystanders, 388 unexplained gaps and 177 slow drains. The zone that was killed had nearly empty gateways, so the run says nothing of the jam |
+
+Run 5 also had 818 of `wrong_media`, which were [very probably only late](bugs/4702-an-overtaken-packet-counted-as-wrong.md). Run 13 had none.
+
+### One worker's storm
+
+These ran in turns on an otherwise idle machine of 32 cores, each under its own simulator. Later commits changed the viewers' estimator and the second standby, and were not timed.
+
+| | 4a37e7cd: gap p50 | p99 | 6a282909: gap p50 | p99 |
+| --- | --- | --- | --- | --- |
+| `real-storm` | 265, 255, 257 | 403, 353, 557 | 281, 291, 264 | 444, 387, 356 |
+| `mixed-storm` | 309 (void), 254, 270 | 598 (void), 475, 438 | 269, 270, 273 | 499, 459, 446 |
+
+The median p99 is within the old range in both, though one run of `mixed-storm` was worse than both valid old ones. **`real-storm`'s p50 is about 20 ms worse,** and its audio's p99 rose from 227, 242 and 219 to 240, 243 and 252. Its victim now had 2,240 to 2,370 people where it had 2,060 to 2,130, probably since placement moves less. We did not separate the two.
+
 ## What stands in the way
 
-- **A silent worker's verdict comes after 300 ms on these machines, in every run.** A worker whose host withholds over 4% of its time [asks for the slow rules](quick-verdicts.md#the-price-and-three-wrong-guesses). That is right here: in the whole fleet, pairs of healthy workers fell silent together for 360 to 700 ms, on hosts that withheld 55 to 77%. So the limit for a pause is 357 ms, and a zone's 383.
-- **The tunnel.** A room of 1,500 now takes 160 to 250 ms from its claim until its last person, while its machine passes 80,000 to 125,000 packets a second. That is about ten packets a person, where two would do. The others guard against loss and against an old owner that still sends.
-- **A zone's loss is about all that these machines can pass.** Each one that is left takes 2,300 people on average, at 25 packets each, and 20,000 clients of each cell dial again through the same tunnels.
+- **The hosts.** A limit of no gap over 200 ms among 60,000 people fails if one of 42 machines loses half of its time for half a second. The controls take off only what one core stood still for over 20 ms at a time, and many shorter losses add up: one of run 10's gaps was 367 ms, of which 119 were discounted, while its machine lost over half. We left the checker as it is. In the fleet, 2,697 of the 4,944 gaps in the 200 largest incidents had a core that lost 50 ms or more.
+- **A room of 1,500 takes 140 to 190 ms from its claim until its last person,** against a limit of 50. That is about three packets a person through the tunnel, with signalling's notices beside them. A drain adds 33 to 67 ms for the handoff state, so on busy machines it passes 200.
+- **A silent worker's verdict takes 150 to 300 ms, and a zone's 350,** because of [stolen time](bugs/4629-stolen-time-anywhere-slowed-every-verdict.md). Quiet machines allow 70.
+- **A collection still takes 180 to 280 ms on a worker with one core.** None is forced any more, but marking is no cheaper.
+- **The people of a frozen gateway wait about 2.4 s for their changes,** though not for their media.

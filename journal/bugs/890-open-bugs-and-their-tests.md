@@ -33,7 +33,8 @@ This table has the entries and their marked tests. About half of the rows have o
 | A camera can freeze for about 2 s | `TestAFallingUplinkWithADeepQueueStopsNoTileForLong` | |
 | A Firefox that only watches asks twice for lost packets | | It is Firefox's own behaviour: [bug 633](633-shared-and-policed-links.md) |
 | Somebody who reaches neither her worker nor its first standby has no media | | None yet |
-| The whole fleet has not met its limits | | It needs hundreds of machines: `scenarios/fleet-cells.yaml` |
+| The whole fleet has not met all its limits | | It needs hundreds of machines: [bug 4761](4761-what-the-whole-fleet-still-misses.md) |
+| A cell whose machines' networks are full | | It needs links with a limit on packets: [bug 4760](4760-a-cell-whose-network-is-full-collapses.md) |
 | A worker can take 21 s to stop | | The audit shows it on some seeds: [bug 3271](3271-late-recoveries-with-no-gateway.md) |
 | A rush of joins waits | | It needs load: `make bench-overload`, and [rushes](../rushes.md) |
 | A cell borrows only from the two before it | | It is the price of [cells](../cells.md) |
