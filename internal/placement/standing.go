@@ -14,7 +14,8 @@ func (p *Placer) WorkerStanding(id uint64) Standing {
 	if i, found := p.find(id); found {
 		w := p.workers[i]
 		s.Drained = w.drained || w.cordoned
-		s.Unlinked = w.Unlinked()
+		awaitsFirstLink := w.Heartbeat == nil || w.Heartbeat.GetNeverLinked() && !s.NoGateways
+		s.Unlinked = w.Unlinked() || awaitsFirstLink
 	}
 	return s
 }

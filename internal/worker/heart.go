@@ -201,5 +201,5 @@ func (h *heart) ready(stores *shards.Set) error {
 			return fmt.Errorf("store shard %d has yet to say whether this worker may have rooms", shard)
 		}
 	}
-	return cmp.Or(h.progress.Check("a forwarding loop"), h.worker.Census.Reachable(), h.worker.Shards.Check(stores.Home(), h.worker.keepalives.linked.Load()))
+	return cmp.Or(h.progress.Check("a forwarding loop"), h.worker.Census.Reachable(), h.worker.Shards.Check(stores.Home()))
 }

@@ -96,14 +96,14 @@ func (s *ShardStatuses) DrainedIn() (shards []uint32) {
 	return shards
 }
 
-// Check says why the worker would get no rooms, or returns nil. Home is its own shard, and linked means that some gateway has reached it.
-func (s *ShardStatuses) Check(home int, linked bool) error {
+// Check says why the worker would get no rooms, or returns nil. Home is its own shard.
+func (s *ShardStatuses) Check(home int) error {
 	if len(s.DrainedIn()) > 0 {
 		return errDrained
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if status := s.byShard[home]; status.GetUnlinked() || !linked && !status.GetNoGateways() {
+	if s.byShard[home].GetUnlinked() {
 		return errUnlinked
 	}
 	return nil

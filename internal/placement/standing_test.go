@@ -1,0 +1,35 @@
+package placement
+
+import (
+	"testing"
+	"time"
+)
+
+// A worker is ready by its standing, so a room that is asked for just then must find it.
+func TestANewWorkerIsUnlinkedUntilItCanBeGivenARoom(t *testing.T) {
+	f := newFleet(t, 0)
+	f.run(5 * time.Second)
+	fresh := f.add()
+	fresh.neverLinked = true
+	f.run(time.Second)
+	if !f.WorkerStanding(fresh.id()).Unlinked {
+		t.Error("it would be ready before its heartbeat has told of a gateway")
+	}
+	fresh.neverLinked = false
+	f.until(func() bool { return !f.WorkerStanding(fresh.id()).Unlinked })
+	f.populate(1, 2)
+	if len(f.owners) != 1 {
+		t.Error("it is ready, and got no room")
+	}
+}
+
+func TestANewWorkerAwaitsNoLinkWhileThereIsNoGateway(t *testing.T) {
+	f := newFleet(t, 0)
+	f.gateways = 0
+	fresh := f.add()
+	fresh.neverLinked = true
+	f.run(time.Second)
+	if f.WorkerStanding(fresh.id()).Unlinked {
+		t.Error("it would never be ready")
+	}
+}
