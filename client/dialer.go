@@ -27,16 +27,16 @@ type dialer struct {
 	// These count from the last connection that settled.
 	failures, refusals, unanswered int
 	lastDial                       time.Duration // how long the last successful dial took
-	refusedAt                      time.Duration // when the first of those refusals came
+	probedFor                      time.Duration // how long the refusals after the first took, each from its own dial
 }
 
-// pause counts a failure, and returns the wait before the next dial. Each
+// pause counts a connection's failure, and returns the wait before the next dial. Each
 // gateway gets one try without a wait, unless a refusal asks for one.
-func (d *dialer) pause(err error, now time.Duration) time.Duration {
+func (d *dialer) pause(conn *connection, err error, now time.Duration) time.Duration {
 	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Temporary() {
 		d.refusals++
-		if d.refusals == 1 {
-			d.refusedAt = now
+		if d.refusals > 1 {
+			d.probedFor += now - conn.began
 		}
 		if refusal == errPassedOn && d.refusals <= joinProbes {
 			return 0
@@ -51,14 +51,15 @@ func (d *dialer) pause(err error, now time.Duration) time.Duration {
 }
 
 // probing reports whether a join would still rather try another gateway than be refused.
-func (d *dialer) probing(now time.Duration) bool {
-	return d.refusals == 0 || d.refusals < joinProbes && now-d.refusedAt < joinProbing
+// The time lost on gateways that never answer does not count, since it is just then that others are full.
+func (d *dialer) probing(conn *connection, now time.Duration) bool {
+	return d.refusals == 0 || d.refusals < joinProbes && d.probedFor+now-conn.began < joinProbing
 }
 
 // settle forgets past failures if conn has worked for long enough.
 func (d *dialer) settle(conn *connection, now time.Duration) {
 	if conn.settled(now) {
-		d.failures, d.refusals, d.unanswered = 0, 0, 0
+		d.failures, d.refusals, d.unanswered, d.probedFor = 0, 0, 0, 0
 	}
 }
 
@@ -220,6 +221,6 @@ func (c *Client) ended(conn *connection, err error, now time.Duration) {
 		if now-conn.began < dialTimeout {
 			s.unanswered = max(s.unanswered-1, 0)
 		}
-		c.alarm.set(&s.dialAt, now+s.pause(err, now))
+		c.alarm.set(&s.dialAt, now+s.pause(conn, err, now))
 	}
 }

@@ -178,3 +178,18 @@ func TestAJoinOnASlowLinkAsksForAnAnswerWithinASecond(t *testing.T) {
 		}
 	})
 }
+
+// Bug 4820. A zone is frozen, and its people have filled some of the gateways that are left.
+func TestAJoinIsStillPassedOnAfterDialsThatGotNoAnswer(t *testing.T) {
+	inRig(t, func(r *rig) {
+		full := r.conn()
+		r.mu.Lock()
+		r.hangs = 2
+		r.mu.Unlock()
+		r.say(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_TryElsewhere{TryElsewhere: &signalpb.TryElsewhere{}}})
+		r.until(func() bool { return r.conn() != full })
+		if join := r.one().GetJoin(); !join.GetProbe() {
+			r.t.Errorf("a second full gateway would refuse %v", join)
+		}
+	})
+}

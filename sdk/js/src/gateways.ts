@@ -74,15 +74,14 @@ export class Gateways {
   #redial: ReturnType<typeof setTimeout> | undefined;
   /** The next dial waits only to spare the gateways. */
   #spreading = false;
-  #run = { failures: 0, refusals: 0, unanswered: 0 };
+  /** `probedMs` is how long the refusals after the first took, each from its own dial. */
+  #run = { failures: 0, refusals: 0, unanswered: 0, probedMs: 0 };
   /**
    * Counts the connections that were left for silence since one last answered a ping after attaching,
    * or was heard after it had settled, with no pong due.
    */
   #unproven = 0;
   #lastDialMs: number | undefined;
-  /** When the run's first refusal came. */
-  #refusedAt = 0;
 
   constructor(
     private readonly urls: readonly string[],
@@ -111,8 +110,9 @@ export class Gateways {
   /** Ends the current connection, and dials another: at once, unless it was refused or told to wait. */
   hangUp(refused = false, retryAfterMs = 0, passedOn = false): void {
     this.#settle();
+    if (refused && this.#run.refusals && this.#current)
+      this.#run.probedMs += performance.now() - this.#current.began;
     this.#release(refused);
-    if (!this.#run.refusals) this.#refusedAt = performance.now();
     const waitMs = refused || retryAfterMs ? backoffMs(++this.#run.refusals, retryAfterMs) : this.#pause();
     this.#dialAfter(passedOn ? 0 : waitMs);
     this.listener.waiting(undefined);
@@ -141,10 +141,13 @@ export class Gateways {
     return !this.#current || this.#current.socket.silent;
   }
 
-  /** Whether a join would still rather try another gateway than be refused. */
-  get #probing(): boolean {
-    const { refusals } = this.#run;
-    return !refusals || (refusals < joinProbes && performance.now() - this.#refusedAt < joinProbingMs);
+  /**
+   * Whether a join would still rather try another gateway than be refused. The time lost on gateways
+   * that never answer does not count, since it is just then that others are full.
+   */
+  #probing({ began }: Connection): boolean {
+    const { refusals, probedMs } = this.#run;
+    return !refusals || (refusals < joinProbes && probedMs + performance.now() - began < joinProbingMs);
   }
 
   /** Counts a failure. Each gateway gets one try without a wait. */
@@ -154,7 +157,8 @@ export class Gateways {
   }
 
   #settle(): void {
-    if (this.#current && settled(this.#current)) this.#run = { failures: 0, refusals: 0, unanswered: 0 };
+    if (this.#current && settled(this.#current))
+      this.#run = { failures: 0, refusals: 0, unanswered: 0, probedMs: 0 };
   }
 
   #dialAfter(ms: number): void {
@@ -231,7 +235,7 @@ export class Gateways {
     }
     const greeting = this.listener.greeting(connection.probe);
     if (greeting.case === "join") {
-      greeting.value.probe = this.#probing;
+      greeting.value.probe = this.#probing(connection);
       this.lastUrl = this.urls[connection.index] ?? "";
     }
     connection.socket.send(greeting);

@@ -352,6 +352,15 @@ test("a join on a slow link asks for an answer within a second", () => {
 
 const never = 1e6;
 
+// Bug 4820. A zone is frozen, and its people have filled some of the gateways that are left.
+test("a join is still passed on after dials that got no answer", () => {
+  setUp(["a", "b", "c", "d"]);
+  Wire.dialsMs = [never, never];
+  Wire.newest.say({ case: "tryElsewhere", value: {} }, 0n);
+  vi.advanceTimersByTime(1000);
+  expect(Wire.newest).toMatchObject({ url: "d", heard: [{ value: { probe: true, retry: false } }] });
+});
+
 test("a silent gateway is kept until another has answered", () => {
   const { session, listener } = seat();
   const first = Wire.newest;
