@@ -235,7 +235,8 @@ generate: $(BUF)
 	$(MAKE) -C sdk/js generate page BUF=$(CURDIR)/$(BUF)
 
 # The manual, and all that it links to.
-MANUAL := README.md CONTRIBUTING.md CHANGELOG.md LICENSE deploy docs scenarios journal proto/*/*.proto client audit/README.md $(shell git ls-files "internal/*README.md") sdk/js
+MANUAL := README.md CONTRIBUTING.md CHANGELOG.md LICENSE deploy docs scenarios journal proto/*/*.proto client audit/README.md $(shell git ls-files "internal/*README.md") sdk/js \
+	examples token/token.go internal/e2e/stock/testdata/publish.py
 
 # An archive for each platform, and the browser SDK as an npm package.
 release:

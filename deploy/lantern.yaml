@@ -35,7 +35,7 @@ worker:
   media: 0.0.0.0:20000
   ops: :7109
   # With relays, as docs/relay.md describes:
-  # relay: ["203.0.113.5:3478=10.0.2.1:7301,10.0.2.1:7302"]
+  # relay: ["203.0.113.5:3478=10.0.4.1:7301,10.0.4.1:7302"]
   # relay-secret-file: /etc/lantern/relay.secret
 
 gateway:

@@ -39,7 +39,7 @@ func (c *credentialsInitCommand) Run() error {
 	if err := credentials.Init(c.Dir); err != nil {
 		return err
 	}
-	fmt.Printf("Made store, worker, gateway and admin in %s. Give each machine only its role's folder.\n", c.Dir)
+	fmt.Printf("Made store, worker, gateway, recorder and admin in %s. Give each machine only its role's folder.\n", c.Dir)
 	return nil
 }
 

@@ -87,9 +87,12 @@ type workload struct {
 			Spec     struct {
 				HostNetwork bool `yaml:"hostNetwork"`
 				Containers  []struct {
-					Name      string
-					Args      []string
-					Env       []struct{ Name, Value string }
+					Name    string
+					Args    []string
+					Env     []struct{ Name, Value string }
+					EnvFrom []struct {
+						ConfigMap struct{ Name string } `yaml:"configMapRef"`
+					} `yaml:"envFrom"`
 					Readiness struct {
 						Period   int `yaml:"periodSeconds"`
 						Failures int `yaml:"failureThreshold"`
@@ -219,7 +222,7 @@ func TestTheHelmChart(t *testing.T) {
 			t.Fatal(err)
 		}
 		var line commandLine
-		args := installed["Job/store-init"].Spec.Template.Spec.Containers[0].Args
+		args := jobArgs(installed["Job/store-init"], installed)
 		if _, err := kong.Must(&line).Parse(append(args, "--config", config)); err != nil || line.Init.ID.String() != id || len(line.Init.Peers) != 3 {
 			t.Errorf("the job runs %+v, %v", line.Init, err)
 		}

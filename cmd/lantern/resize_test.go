@@ -3,7 +3,6 @@ package main
 import (
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -13,27 +12,7 @@ import (
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 )
 
-// The chart reads the running StatefulSet from Kubernetes. A copy of it reads one from a file.
 func TestTheChartAddsStoreNodesOnlyOnceTheOthersKnowThem(t *testing.T) {
-	if _, err := exec.LookPath("helm"); err != nil {
-		t.Skip("this needs helm")
-	}
-	const lookup = `lookup "apps/v1" "StatefulSet" .Release.Namespace "store"`
-	deploy := t.TempDir()
-	chart := filepath.Join(deploy, "helm/lantern")
-	if err := os.CopyFS(deploy, os.DirFS("../../deploy")); err != nil {
-		t.Fatal(err)
-	}
-	write := func(name, text string) {
-		if err := os.WriteFile(filepath.Join(chart, name), []byte(text), 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
-	template, err := os.ReadFile(filepath.Join(chart, "templates/store.yaml"))
-	if err != nil || !strings.Contains(string(template), lookup) {
-		t.Fatalf("the chart does not look the store up: %v", err)
-	}
-	write("templates/store.yaml", strings.Replace(string(template), lookup, `.Files.Get "running.yaml" | fromYaml`, 1))
 	for _, c := range []struct {
 		when, peers, status string
 		refused             bool
@@ -43,8 +22,8 @@ func TestTheChartAddsStoreNodesOnlyOnceTheOthersKnowThem(t *testing.T) {
 		{"after the roll", "5", "updatedReplicas: 3, readyReplicas: 3", false},
 		{"when all have restarted, and wait for the new nodes", "5", "currentReplicas: 3", false},
 	} {
-		write("running.yaml", `{metadata: {annotations: {peers: "`+c.peers+`"}}, spec: {replicas: 3}, status: {`+c.status+`}}`)
-		out, err := exec.CommandContext(t.Context(), "helm", "template", chart, "--kube-version", "1.34.0", "--set", "store.peers=5,store.replicas=5").CombinedOutput()
+		store := `{metadata: {annotations: {peers: "` + c.peers + `"}}, spec: {replicas: 3}, status: {` + c.status + `}}`
+		out, err := renderChart(t, chartOver(t, map[string]string{"StatefulSet/store": store}), "--set", "store.peers=5,store.replicas=5")
 		if refused := strings.Contains(string(out), "first set only store.peers=5"); refused != c.refused || refused != (err != nil) {
 			t.Errorf("%s: %v\n%.300s", c.when, err, out)
 		}
@@ -105,7 +84,7 @@ func TestAnAddedShardOnKubernetesIsAStoreAndAJobThatAddsIt(t *testing.T) {
 				}
 			}
 			var line commandLine
-			_, err := kong.Must(&line).Parse(objects["Job/add-shard"].Spec.Template.Spec.Containers[0].Args)
+			_, err := kong.Must(&line).Parse(jobArgs(objects["Job/add-shard"], objects))
 			if err != nil || !slices.Equal(line.Shards.Set.Store, want) || objects["StatefulSet/store"].Spec.Replicas != 3 {
 				t.Errorf("the job names %q: %v", line.Shards.Set.Store, err)
 			}

@@ -24,8 +24,8 @@ spec:
     metadata:
       labels: {app: lantern, role: gateway}
     spec:
-      # On SIGTERM the gateway sends its clients to the others.
-      terminationGracePeriodSeconds: 30
+      # On SIGTERM the gateway sends its clients to the others. The preStop hook takes 10 s of this.
+      terminationGracePeriodSeconds: 40
       topologySpreadConstraints:
         - topologyKey: kubernetes.io/hostname
           maxSkew: 1

@@ -34,7 +34,7 @@ groups:
 
       - alert: LanternJoinsAreFailing
         expr: |
-          sum(increase(lantern_gateway_closed_total{code=~"unavailable|full|unauthenticated"}[2m]))
+          sum(increase(lantern_gateway_joins_refused_total{code=~"unavailable|full|unauthenticated"}[2m]))
             > 0.25 * sum(increase(lantern_gateway_hellos_total{kind="join"}[2m])) + 10
         for: 2m
         labels: {severity: page}

@@ -95,7 +95,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'lantern_gateway_hellos_total{kind="join"}', values: 0+1000x9 9000x10}
-      - {series: 'lantern_gateway_closed_total{code="unauthenticated"}', values: 0+20x9 1000+1000x10}
+      - {series: 'lantern_gateway_joins_refused_total{protocol="livekit",code="unauthenticated"}', values: 0+20x9 1000+1000x10}
     alert_rule_test:
       - {eval_time: 9m, alertname: LanternJoinsAreFailing, exp_alerts: []}
       - eval_time: 14m

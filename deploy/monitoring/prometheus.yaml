@@ -18,7 +18,7 @@ scrape_configs:
       - targets: ["10.0.2.1:7209", "10.0.2.2:7209"]
   # - job_name: lantern-relay
   #   static_configs:
-  #     - targets: ["10.0.2.1:7311", "10.0.2.1:7312"]
+  #     - targets: ["10.0.4.1:7311", "10.0.4.1:7312"]
   # - job_name: lantern-recorder
   #   static_configs:
   #     - targets: ["10.0.3.1:7409", "10.0.3.2:7409"]

@@ -30,6 +30,9 @@ const (
 
 var roles = []Role{Store, Worker, Gateway, Admin}
 
+// recorderDir is beside the roles' folders. A recorder has no certificate, but only a copy of the token keys.
+const recorderDir = "recorder"
+
 // The files in a role's folder. A certificate shares a file with its key, so
 // that the two cannot be replaced apart.
 const (
@@ -148,7 +151,19 @@ func Init(dir string) error {
 			}
 		}
 	}
-	return nil
+	return updateRecorderDir(dir)
+}
+
+// updateRecorderDir makes the folder if it is missing, and leaves its other files alone.
+func updateRecorderDir(dir string) error {
+	keys, err := readRing(filepath.Join(dir, string(Admin), tokenFile))
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Join(dir, recorderDir), 0o700); err != nil {
+		return err
+	}
+	return disk.Replace(filepath.Join(dir, recorderDir, tokenFile), keys.text())
 }
 
 const byteOrderMark = "\uFEFF"

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -243,4 +244,23 @@ func TestASecondUseSaysThatTheFirstIsDone(t *testing.T) {
 	if err := Use(dir); err == nil || !strings.Contains(err.Error(), "already in use") {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestTheRecordersFolderFollowsARotation(t *testing.T) {
+	dir, tokens := newCluster(t), []Kind{Tokens}
+	check := func(after string) {
+		keys, _, err := ReadTokenKeys(filepath.Join(dir, "recorder", tokenFile))
+		if want := frozen(t, dir, Gateway).TokenKeys(); err != nil || !reflect.DeepEqual(keys, want) {
+			t.Errorf("after %s, recorders have %d keys that are not the gateways': %v", after, len(keys), err)
+		}
+	}
+	check("init")
+	must(t, os.RemoveAll(filepath.Join(dir, "recorder"))) // The last release made none.
+	must(t, Add(dir, tokens))
+	check("add")
+	must(t, Use(dir))
+	check("use")
+	_, err := Retire(dir, tokens, nil)
+	must(t, err)
+	check("retire")
 }

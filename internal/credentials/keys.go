@@ -62,6 +62,9 @@ func (s *Set) Seal(plain, context []byte) []byte {
 	return c.ciphers[0].Seal(append([]byte(c.sealing[0].id), nonce...), nonce, plain, context)
 }
 
+// SealingKeyID returns the name of the key that Seal now uses.
+func (s *Set) SealingKeyID() string { return s.current().sealing[0].id }
+
 // Open reverses Seal, under any key of the ring.
 func (s *Set) Open(sealed, context []byte) ([]byte, error) {
 	const header = keyIDSize + chacha20poly1305.NonceSizeX

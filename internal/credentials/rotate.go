@@ -219,7 +219,7 @@ func editRings(dir string, kinds []Kind, edit func(file string, role Role, curre
 			}
 		}
 	}
-	return nil
+	return updateRecorderDir(dir)
 }
 
 func checkFolders(dir string) error {

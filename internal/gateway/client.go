@@ -69,7 +69,7 @@ type client struct {
 	// joinSecret is set if the first message is a join.
 	joinSecret senderKey
 
-	// joiner is set once a join's token has been verified.
+	// joiner is set if the first message is a join.
 	joiner atomic.Pointer[joiner]
 	// store is the one that the first message names as keeping the call, or 0.
 	store storeid.ID
@@ -227,7 +227,7 @@ func (c *client) End(last *signalpb.ServerMessage) {
 		}
 		code := enum.Word(last.GetClosed().GetCode())
 		closures.WithLabelValues(code).Inc()
-		c.logRefusedJoin(last.GetClosed())
+		c.noteRefusedJoin(last.GetClosed())
 		slog.Debug("closed a connection", append(c.describe(), "code", code, "why", last.GetClosed().GetMessage())...)
 	}
 }

@@ -77,6 +77,7 @@ func (c *client) join(m *signalpb.Join) (name string, hello session.Hello, probl
 	if c.g.isForeign(c.store) {
 		return "", hello, passOver(c.store)
 	}
+	c.joiner.Store(&joiner{})
 	check := c.g.byToken
 	if len(m.GetPass()) > 0 {
 		check = c.g.byTransferToken

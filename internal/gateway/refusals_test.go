@@ -18,7 +18,7 @@ import (
 	"github.com/lanternwork/lantern/token"
 )
 
-func TestAJoinThatIsRefusedAsFullLeavesALogLine(t *testing.T) {
+func TestARefusedJoinLeavesALogLine(t *testing.T) {
 	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	if err != nil {
 		t.Fatal(err)
@@ -34,12 +34,17 @@ func TestAJoinThatIsRefusedAsFullLeavesALogLine(t *testing.T) {
 		c := r.dial()
 		c.join(r.sign(token.Claims{Room: "standup", Identity: "ada"}), false)
 		c.closed(signalpb.Error_CODE_FULL)
+		c = r.dial()
+		c.join("not a token", false)
+		c.closed(signalpb.Error_CODE_UNAUTHENTICATED)
 		time.Sleep(time.Second) // The line may follow the answer.
 	})
 
 	written, err := io.ReadAll(io.NewSectionReader(log, 0, 1<<20))
-	if want := `msg="join refused" room=standup identity=ada code=full`; err != nil || !strings.Contains(string(written), want) {
-		t.Errorf("the log lacks %s (%v):\n%s", want, err, written)
+	for _, want := range []string{`room=standup identity=ada code=full`, `room="" identity="" code=unauthenticated`} {
+		if err != nil || !strings.Contains(string(written), `msg="join refused" `+want) {
+			t.Errorf("the log lacks %s (%v):\n%s", want, err, written)
+		}
 	}
 }
 

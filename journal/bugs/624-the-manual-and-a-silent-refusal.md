@@ -7,4 +7,4 @@ So `FULL` left no trace, and neither did anything that the gateway or the store 
 
 Adding a line at each place that refuses would have missed the next one. Every refusal passes through the gateway's `client.End`, so the line is now written there, and the owner's is gone.
 Final refusals are all logged, as before. Those that may pass share a limit of 100 lines a second. The line moved from the workers' logs to the gateways'. The runbook's query reads both.
-`TestAJoinThatIsRefusedAsFullLeavesALogLine` failed before the change.
+`TestARefusedJoinLeavesALogLine` failed before the change.

@@ -46,6 +46,19 @@ func (e *RefusedError) Error() string { return e.Why.GetMessage() }
 // ErrNotAdmitted says that the time ran out in the waiting room, and that the room has taken the guest's leave.
 var ErrNotAdmitted = errors.New("nobody has admitted this participant from the waiting room")
 
+// Code returns the one that fits a join's error.
+func Code(err error) signalpb.Error_Code {
+	switch refused, ok := errors.AsType[*RefusedError](err); {
+	case ok:
+		return refused.Why.GetCode()
+	case errors.Is(err, ErrNotAdmitted):
+		return signalpb.Error_CODE_FORBIDDEN
+	case errors.Is(err, context.Canceled): // The client has gone, as a guest may who is tired of waiting.
+		return signalpb.Error_CODE_GONE
+	}
+	return signalpb.Error_CODE_UNAVAILABLE
+}
+
 // Delegate acts for one participant. One goroutine at a time may use it.
 type Delegate struct {
 	session Session

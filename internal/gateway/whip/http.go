@@ -38,6 +38,20 @@ var statuses = map[signalpb.Error_Code]int{
 	signalpb.Error_CODE_LIMIT:           http.StatusTooManyRequests,
 }
 
+// codeOf returns the code under which a refused offer is counted.
+func codeOf(err error) signalpb.Error_Code {
+	own, ok := errors.AsType[*refusal](err)
+	if !ok {
+		return delegate.Code(err)
+	}
+	for code, status := range statuses {
+		if status == own.status {
+			return code
+		}
+	}
+	return signalpb.Error_CODE_INVALID
+}
+
 func explain(err error) *refusal {
 	if known, ok := errors.AsType[*refusal](err); ok {
 		return known

@@ -1,6 +1,8 @@
 package whip
 
 import (
+	"errors"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/sdp"
 	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/token"
 )
 
 func TestASessionsURLOutlastsEveryKeyAndKnowsEachSectionsUsername(t *testing.T) {
@@ -29,6 +32,22 @@ func TestASessionsURLOutlastsEveryKeyAndKnowsEachSectionsUsername(t *testing.T) 
 		mux.ServeHTTP(w, r)
 		if w.Code != want {
 			t.Errorf("a candidate for %s gets %d %q, want %d", ufrag, w.Code, w.Body, want)
+		}
+	}
+}
+
+func TestAnOfferWithABadTokenIsLogged(t *testing.T) {
+	var log strings.Builder
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.NewTextHandler(&log, nil)))
+	mux := http.NewServeMux()
+	Register(mux, Config{Verify: func(string) (token.Claims, error) { return token.Claims{}, errors.New("retired") }})
+	for _, protocol := range []string{"whip", "whep"} {
+		r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/"+protocol, nil)
+		r.Header.Set("Authorization", "Bearer old")
+		mux.ServeHTTP(httptest.NewRecorder(), r)
+		if want := `"offer refused" protocol=` + protocol + ` room="" identity="" status=401 why=retired`; !strings.Contains(log.String(), want) {
+			t.Errorf("the log lacks %s:\n%s", want, log.String())
 		}
 	}
 }

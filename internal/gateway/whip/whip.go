@@ -16,10 +16,9 @@ import (
 	"net/netip"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/lanternwork/lantern/internal/bearer"
 	"github.com/lanternwork/lantern/internal/gateway/delegate"
+	"github.com/lanternwork/lantern/internal/gateway/refusedjoins"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/sdp"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -34,8 +33,6 @@ const (
 	joinTimeout = 45 * time.Second
 	// changeTimeout outlasts a handoff.
 	changeTimeout = 10 * time.Second
-	// Encoders retry for ever, so only this many refusals a second are logged.
-	loggedRefusals = 100
 )
 
 // Config is the rest of the gateway.
@@ -50,13 +47,13 @@ type endpoint struct {
 	name string
 	// negotiate accepts the sections of an offer, and completes its transport.
 	negotiate func(*sdp.Offer, token.Grants, *http.Request) ([]*signalpb.Track, error)
-	logLimit  *rate.Limiter
+	refused   *refusedjoins.Tally
 }
 
 // Register adds /v1/whip and /v1/whep.
 func Register(mux *http.ServeMux, cfg Config) {
 	for _, e := range []*endpoint{{name: "whip", negotiate: ingest}, {name: "whep", negotiate: play}} {
-		e.Config, e.logLimit = cfg, rate.NewLimiter(loggedRefusals, loggedRefusals)
+		e.Config, e.refused = cfg, refusedjoins.New(refusedjoins.Protocol(e.name))
 		mux.Handle("/v1/"+e.name, serve(methods{http.MethodPost: e.post}))
 		mux.Handle("/v1/"+e.name+"/{session...}", serve(methods{http.MethodPatch: e.patch, http.MethodDelete: e.delete}))
 	}
@@ -64,18 +61,26 @@ func Register(mux *http.ServeMux, cfg Config) {
 
 func (e *endpoint) post(w http.ResponseWriter, r *http.Request) error {
 	signed := bearer.Token(r)
-	if signed == "" {
-		return refuse(http.StatusUnauthorized, `send an access token as "Authorization: Bearer TOKEN"`)
-	}
-	claims, err := e.Verify(signed)
-	if err != nil {
-		return refuse(http.StatusUnauthorized, "%v", err)
+	claims, err := e.authenticate(signed)
+	if err == nil {
+		err = e.answer(w, r, signed, claims)
 	}
 	// Most encoders show only the status, so the log is where their users find the cause.
-	if err = e.answer(w, r, signed, claims); err != nil && e.logLimit.Allow() {
+	if err != nil && e.refused.Add(codeOf(err)) {
 		slog.Warn("offer refused", "protocol", e.name, "room", claims.Room, "identity", claims.Identity, "status", explain(err).status, "why", explain(err).message)
 	}
 	return err
+}
+
+func (e *endpoint) authenticate(signed string) (token.Claims, error) {
+	if signed == "" {
+		return token.Claims{}, refuse(http.StatusUnauthorized, `send an access token as "Authorization: Bearer TOKEN"`)
+	}
+	claims, err := e.Verify(signed)
+	if err != nil {
+		return token.Claims{}, refuse(http.StatusUnauthorized, "%v", err)
+	}
+	return claims, nil
 }
 
 func (e *endpoint) answer(w http.ResponseWriter, r *http.Request, signed string, claims token.Claims) error {

@@ -40,7 +40,9 @@ type news struct {
 	talking   map[uint32]float32
 	paused    map[uint32]bool
 	qualities map[uint32]signalpb.Quality_Level
-	renewed   time.Time
+	// Her token was last renewed at renewed, with the keys in renewedWith.
+	renewed     time.Time
+	renewedWith keyIDs
 	// summary returns the call, sealed, or nil if it cannot move.
 	summary func() []byte
 }
@@ -226,8 +228,14 @@ func (n *news) repeat(read *livekitpb.Told) {
 func (n *news) tick() {
 	n.forgetDepartures(n.renewed)
 	age := n.since(n.renewed)
-	n.unsaved = n.unsaved || age > tokenRenewal || age > n.deliveries.staleAfter()
+	rotated := n.renewedWith != n.server.keysInUse() // The old ones may be retired at any moment.
+	n.unsaved = n.unsaved || rotated || age > tokenRenewal || age > n.deliveries.staleAfter()
 }
+
+// keyIDs names the key that signs a token, and the one that seals the call in it.
+type keyIDs struct{ signing, sealing string }
+
+func (s *Server) keysInUse() keyIDs { return keyIDs{s.Keys()[0].ID, s.Sealer.SealingKeyID()} }
 
 // renewToken sends one that names the present session. A client that has been sent away keeps the one that it was sent away with.
 func (n *news) renewToken() {
@@ -238,7 +246,7 @@ func (n *news) renewToken() {
 	if ds := n.deliveries; ds.holdsBack() {
 		session.Secret, session.Position = n.session.Resumption().GetSecret(), ds.unsent()
 	}
-	n.renewed, n.unsaved = n.now, false
+	n.renewed, n.renewedWith, n.unsaved = n.now, n.server.keysInUse(), false
 	claims := n.hello.renewed(n.describeSelf(), session, n.renewed)
 	claims.Call = n.summary()
 	n.sendToken(claims)

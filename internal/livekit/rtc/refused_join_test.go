@@ -6,13 +6,10 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-
-	"github.com/lanternwork/lantern/internal/knownbug"
 )
 
 // Bug 4124. An app that signs with a retired key must leave a trace for the operator.
 func TestAJoinWithABadTokenIsLogged(t *testing.T) {
-	knownbug.Expect(t, "the log does not tell of the refusal")
 	var log strings.Builder
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(slog.NewTextHandler(&log, nil)))

@@ -77,6 +77,7 @@ type plainSealer struct{}
 
 func (plainSealer) Seal(plain, _ []byte) []byte           { return plain }
 func (plainSealer) Open(sealed, _ []byte) ([]byte, error) { return sealed, nil }
+func (plainSealer) SealingKeyID() string                  { return "plain" }
 
 func newTestServer() *Server {
 	s, _ := NewServer(Config{

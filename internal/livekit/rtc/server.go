@@ -18,7 +18,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lanternwork/lantern/internal/enum"
 	"github.com/lanternwork/lantern/internal/gateway/delegate"
+	"github.com/lanternwork/lantern/internal/gateway/refusedjoins"
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	websocket "github.com/lanternwork/lantern/internal/gateway/socket"
 	"github.com/lanternwork/lantern/internal/livekit/access"
@@ -31,7 +33,7 @@ import (
 const (
 	// joinTimeout is mostly for the waiting room. It is within the minute that proxies allow a response.
 	joinTimeout = 45 * time.Second
-	// Only notedRefusals a second are logged, and kept for refusalMemory.
+	// Only notedRefusals a second are kept for refusalMemory, or logged if they are not a join's.
 	notedRefusals, refusalMemory = 100, 5 * time.Second
 	// A stopping gateway sends one client away in each evictionGap, but takes no longer than evictionSpread over it.
 	evictionGap, evictionSpread = 2 * time.Millisecond, time.Second
@@ -48,6 +50,7 @@ type Config struct {
 	Sealer interface {
 		Seal(plain, context []byte) []byte
 		Open(sealed, context []byte) ([]byte, error)
+		SealingKeyID() string
 	}
 	// Prepare gives a room that has no meeting the settings of a token that joins it.
 	Prepare func(*http.Request, access.Claims) error
@@ -72,8 +75,9 @@ type Config struct {
 // Server has a gateway's calls.
 type Server struct {
 	Config
-	dtls      *handshake.Server
-	noteLimit *rate.Limiter
+	dtls         *handshake.Server
+	noteLimit    *rate.Limiter
+	refusedJoins *refusedjoins.Tally
 	// refusals has the errors of recent joins, by token.
 	refusals sync.Map
 	people   people
@@ -91,7 +95,10 @@ type Server struct {
 // NewServer makes the certificate that all of the gateway's calls use.
 func NewServer(cfg Config) (*Server, error) {
 	dtls, err := newDTLS()
-	return &Server{Config: cfg, dtls: dtls, noteLimit: rate.NewLimiter(notedRefusals, notedRefusals), calls: map[string]*runner{}, running: map[*runner]bool{}}, err
+	return &Server{
+		Config: cfg, dtls: dtls, noteLimit: rate.NewLimiter(notedRefusals, notedRefusals), refusedJoins: refusedjoins.New(refusedjoins.LiveKit),
+		calls: map[string]*runner{}, running: map[*runner]bool{},
+	}, err
 }
 
 func newDTLS() (*handshake.Server, error) {
@@ -157,6 +164,7 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request) error {
 	h, err := s.readHello(r)
 	switch {
 	case err != nil:
+		s.noteRefusedJoin(access.Claims{}, err)
 		return err
 	// A join replaces whoever has that identity, so a link preview must not make one.
 	case r.Header.Get("Sec-WebSocket-Key") == "":
@@ -167,8 +175,8 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request) error {
 	}
 	c, err := s.join(r, h)
 	if err != nil {
+		s.noteRefusedJoin(h.claims, err)
 		if s.noteLimit.Allow() {
-			slog.Warn("join refused", "protocol", "livekit", "room", h.claims.Video.Room, "identity", h.claims.Subject, "why", err)
 			s.refusals.Store(h.signed, err)
 			time.AfterFunc(refusalMemory, func() { s.refusals.Delete(h.signed) })
 		}
@@ -180,6 +188,12 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request) error {
 		s.run(c, nil, func() { c.welcome(nil) })
 	}
 	return nil
+}
+
+func (s *Server) noteRefusedJoin(who access.Claims, why error) {
+	if code := delegate.Code(why); s.refusedJoins.Add(code) {
+		slog.Warn("join refused", "protocol", "livekit", "room", who.Video.Room, "identity", who.Subject, "code", enum.Word(code), "why", why)
+	}
 }
 
 // resume goes on with a call that is here, or else takes it over. A client whose call can be neither must join again.

@@ -22,6 +22,9 @@ spec:
             {{- range append .Values.store.earlierShards (include "lantern.shard" .) }}
             - {{ print "--store=" . | quote }}
             {{- end }}
+            - $(RUN_OR_HELP)
+          envFrom:
+            - configMapRef: {name: lantern-install-only}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

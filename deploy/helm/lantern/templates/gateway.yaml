@@ -36,6 +36,8 @@ spec:
       {{- include "lantern.podMetadata" $this | nindent 6 }}
     spec:
       {{- include "lantern.pod" $this | nindent 6 }}
+      # The preStop hook takes 10 s of this.
+      terminationGracePeriodSeconds: 40
       topologySpreadConstraints:
         - topologyKey: kubernetes.io/hostname
           maxSkew: 1

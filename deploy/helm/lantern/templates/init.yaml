@@ -18,7 +18,9 @@ spec:
       containers:
         - name: init
           image: {{ printf "%s:%s" .Values.image.repository .Values.store.tag | quote }}
-          args: [init, --config, /config/lantern.yaml, --shard, 1/1, --timeout, 10m]
+          args: [init, --config, /config/lantern.yaml, --shard, 1/1, --timeout, 10m, $(RUN_OR_HELP)]
+          envFrom:
+            - configMapRef: {name: lantern-install-only}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

@@ -6,6 +6,7 @@
 {{- end }}
 {{- range $group := include "lantern.groups" $this | fromYamlArray }}
 {{- $this := merge (pick $group "cell" "tag") $this }}
+{{- $replicas := include "lantern.workerReplicas" (dict "root" $ "group" $group) }}
 {{- with $ }}
 ---
 # A Deployment, not a DaemonSet, so that `kubectl drain` evicts a worker and waits for it.
@@ -13,9 +14,12 @@ apiVersion: apps/v1
 kind: Deployment
 metadata:
   name: {{ $group.name }}
+  {{- if and $group.scaled $replicas }}
+  annotations: {states-replicas: "true"}
+  {{- end }}
 spec:
-  {{- if not $group.scaled }}
-  replicas: {{ $group.replicas }}
+  {{- with $replicas }}
+  replicas: {{ . }}
   {{- end }}
   strategy:
     rollingUpdate: {maxSurge: 8%, maxUnavailable: 0}
