@@ -72,7 +72,7 @@ From version 7 a tally has the session's total, and not its increase. Replay put
 | Is heard, but unreachable | The claim |
 | Gave the room up, as in a failed drain or a panic | The release |
 | Handed the room back | The claim |
-| Has not been heard since a store outage | The start of that outage |
+| Has not been heard since a store outage | The start of that outage, or the date of a later heartbeat ([4880](bugs/4880-a-second-term-billed-the-outage.md)) |
 | Was never heard by the node that leads now | The time that an earlier leader left in the header, or else the last commit before this one's term ([4560](bugs/4560-a-dead-worker-was-billed-on.md)) |
 
 The other figures of a tally stay increases. As totals they would repeat the device, the paths and the freezes in every entry.

@@ -63,6 +63,7 @@ func nextEpoch(last, claim *logpb.Claim, floor uint64) uint64 {
 func fence(t *Table, header Header, era uint32, time int64, lineage uint64) []byte {
 	d := &PendingBatch{table: t, Header: header, format: plainFormat}
 	d.Header.Time = max(time, t.header.Time+1)
+	d.Header.Silent = t.LastRanOfOwners() // The term may end before it has heard anybody.
 	if lineage != 0 && !header.RollCallOwed {
 		d.Header.RollCallOwed, d.Header.KeptGeneration = true, header.Generation()
 	}

@@ -131,7 +131,7 @@ func (sw *Worker) beatOnce() {
 		return
 	}
 	beat.Capacity, beat.StopWithinMs = 1000, uint32(sw.stopDeadline.Milliseconds())
-	sw.lastBeat = beat
+	beat.TimeUs, sw.lastBeat = sw.shards.Time(0).Microseconds(), beat
 	sw.Expire()
 	sw.ReadMeters()
 	sw.AdmitJoins(0)

@@ -71,7 +71,9 @@ type Heartbeat struct {
 	// It is so short of memory that it refuses some changes.
 	ShortOfMemory bool `protobuf:"varint,21,opt,name=short_of_memory,json=shortOfMemory,proto3" json:"short_of_memory,omitempty"`
 	// How many shards have names. Shards may have been added since the Hello.
-	Shards        uint32 `protobuf:"varint,170,opt,name=shards,proto3" json:"shards,omitempty"`
+	Shards uint32 `protobuf:"varint,170,opt,name=shards,proto3" json:"shards,omitempty"`
+	// The shard's clock when this was sent. A node that has stood still reads it much later.
+	TimeUs        int64 `protobuf:"varint,1010,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +258,13 @@ func (x *Heartbeat) GetShortOfMemory() bool {
 func (x *Heartbeat) GetShards() uint32 {
 	if x != nil {
 		return x.Shards
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
 	}
 	return 0
 }
@@ -900,7 +909,7 @@ var File_clusterpb_liveness_proto protoreflect.FileDescriptor
 
 const file_clusterpb_liveness_proto_rawDesc = "" +
 	"\n" +
-	"\x18clusterpb/liveness.proto\x12\x0flantern.cluster\"\xa7\x05\n" +
+	"\x18clusterpb/liveness.proto\x12\x0flantern.cluster\"\xc1\x05\n" +
 	"\tHeartbeat\x12\x1a\n" +
 	"\bstopping\x18\x01 \x01(\bR\bstopping\x12%\n" +
 	"\x0estop_within_ms\x18\xbc\x05 \x01(\rR\fstopWithinMs\x12\"\n" +
@@ -927,7 +936,8 @@ const file_clusterpb_liveness_proto_rawDesc = "" +
 	"\x0enotice_overdue\x18\x13 \x01(\bR\rnoticeOverdue\x12%\n" +
 	"\x0eheavy_capacity\x18\x14 \x01(\rR\rheavyCapacity\x12&\n" +
 	"\x0fshort_of_memory\x18\x15 \x01(\bR\rshortOfMemory\x12\x17\n" +
-	"\x06shards\x18\xaa\x01 \x01(\rR\x06shards\"%\n" +
+	"\x06shards\x18\xaa\x01 \x01(\rR\x06shards\x12\x18\n" +
+	"\atime_us\x18\xf2\a \x01(\x03R\x06timeUs\"%\n" +
 	"\x05Watch\x12\x1c\n" +
 	"\tobservers\x18\x01 \x03(\tR\tobservers\"\x06\n" +
 	"\x04Ping\"[\n" +

@@ -1,6 +1,7 @@
 package lead
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -106,9 +107,103 @@ func TestALeaderThatNeverHeardADeadWorkerGoesByTheLeadersBeforeIt(t *testing.T) 
 
 func (s *service) restartAfter(outage time.Duration) {
 	s.now = s.now.Add(outage)
+	outage = s.now.Sub(time.UnixMicro(s.table.Header().Time))
 	if err := s.table.Apply(roomlog.Fence(s.table, s.table.Header().Era, s.now.UnixMicro())); err != nil {
 		s.Fatal(err)
 	}
 	s.term = New(s.now, s.table, Config{Retention: time.Minute, Outage: outage})
 	s.term.Begin(s.now, s.now.UnixMicro())
+}
+
+// commitFor runs rounds that all commit, as a leader's do at each of its heartbeats.
+func (s *service) commitFor(length time.Duration, observe func()) {
+	for end := s.now.Add(length); s.now.Before(end); s.beginNext() {
+		observe()
+		s.term.round.changesHeader = true
+		s.conclude()
+		s.transcript = nil
+	}
+}
+
+// withNoSpare returns a service whose room r has an owner, and a function that brings a worker to take it over.
+func withNoSpare(t *testing.T) (s *service, addSpare func()) {
+	s, workers := withStandby(t)
+	s.startMeeting(workers[0])
+	s.term.pendingBatch.Header.Upgrade()
+	spare := s.view[1].Heartbeat
+	s.step, s.view[1].Heartbeat, s.view[2].Heartbeat = 50*time.Millisecond, nil, nil
+	s.commitFor(time.Second, s.hearOwner)
+	return s, func() { s.view[1].Heartbeat = spare }
+}
+
+func (s *service) hearOwner() {
+	s.view[0].Silence, s.view[0].Heartbeat = 0, &clusterpb.Heartbeat{Capacity: 100, TimeUs: s.now.UnixMicro()}
+}
+
+// The owner dies while every node is frozen. A node leaves its own stalls out of a silence, and reads old heartbeats when it wakes.
+func TestNoLeaderBillsAFrozenStoresTime(t *testing.T) {
+	const freeze = 8 * time.Second
+	for name, wake := range map[string]func(s *service, observe func()){
+		"the leader goes on": func(s *service, _ func()) {
+			s.now = s.now.Add(freeze)
+			s.beginNext()
+		},
+		"it commits, and loses its term": func(s *service, observe func()) {
+			s.now = s.now.Add(freeze)
+			s.beginNext()
+			s.commitFor(s.step, observe)
+			s.restartAfter(300 * time.Millisecond)
+		},
+		"the next commits only its fence": func(s *service, _ func()) {
+			s.restartAfter(freeze)
+			s.restartAfter(300 * time.Millisecond)
+		},
+	} {
+		for _, ranOn := range []time.Duration{0, 3 * time.Second} {
+			t.Run(fmt.Sprintf("%s, and the owner ran on for %v", name, ranOn), func(t *testing.T) {
+				s, addSpare := withNoSpare(t)
+				died, woke := s.now.Add(ranOn), s.now.Add(freeze)
+				observe := func() {
+					s.view[0].Closed, s.view[0].Silence, s.view[0].Heartbeat.TimeUs = true, s.now.Sub(woke), died.UnixMicro()
+				}
+				wake(s, observe)
+				s.commitFor(4*time.Second, observe)
+				addSpare()
+				s.expectLastRan(died, observe)
+			})
+		}
+	}
+}
+
+// The owner forwards through a long outage. Soon after that it dies together with the whole store.
+func TestAnOwnerThatIsHeardAgainIsNoLongerListedAsSilent(t *testing.T) {
+	for name, cfg := range map[string]Config{"a plain term": {}, "a roll call": {RollCall: true}} {
+		t.Run(name, func(t *testing.T) {
+			s, addSpare := withNoSpare(t)
+			s.restartAfter(time.Minute)
+			cfg.Retention, cfg.Outage = time.Minute, time.Minute
+			s.term = New(s.now, s.table, cfg)
+			s.beginNext()
+			s.commitFor(s.step, func() { s.view[0].Heartbeat = nil })
+			s.commitFor(2*s.step, s.hearOwner)
+			died := s.now.Add(-s.step)
+			s.restartAfter(5 * time.Second)
+			addSpare()
+			s.expectLastRan(died, func() { s.view[0] = health.Observation{ID: 1, Silence: s.now.Sub(s.term.woke)} })
+		})
+	}
+}
+
+func TestANodeThatWasCutOffFromAnOwnerGoesByTheLastLeader(t *testing.T) {
+	s, addSpare := withNoSpare(t)
+	heard := s.view[0]
+	s.commitFor(time.Minute, s.hearOwner)
+	died := s.now.Add(-s.step)
+	s.restartAfter(300 * time.Millisecond)
+	addSpare()
+	s.step = silentAfter
+	s.expectLastRan(died, func() {
+		heard.Closed, heard.Silence = true, s.now.Sub(time.UnixMicro(heard.Heartbeat.TimeUs))
+		s.view[0] = heard
+	})
 }
