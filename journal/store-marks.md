@@ -22,7 +22,7 @@ We wanted a `LANTERN_` variable for that, but the last release refuses those tha
 
 - The mark is written after the sync, and before any acknowledgement or vote leaves. A disk may be ahead of it, so the test is that the log contains the mark's last entry. Raft's order of logs would not do, since a follower's log can fall in that order.
 - The commit index is not on the disk. A node that resumed two changes of members behind its log could form a quorum that overlaps no other, so it applies all but the last change.
-- A node leaves a receipt or a mark, and never both. It could otherwise run on elsewhere under the receipt, and return to the mark on an old copy. Spin finds that loss.
+- A node that leaves a receipt keeps only a [stub](bugs/4120-a-full-disk-or-a-clean-stop-halted-a-shard.md) of its mark. It could otherwise run on elsewhere under the receipt, and return to the mark on an old copy. Spin finds that loss.
 - We first meant to use the mark only when a peer was silent, and to compare logs otherwise. A model that reviewed the design showed that a node which has offered itself to a comparison must not resume afterwards.
   So a node resumes whenever it can, which is also less code, and erases the mark before it waits. Spin finds no loss without that rule within two stops, and the reviewer's case takes five.
 

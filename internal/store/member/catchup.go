@@ -27,7 +27,7 @@ func (m *Member) takeMembership(ctx context.Context, self, source status, own st
 		err = c.commit()
 	}
 	if err == nil {
-		r, err := m.startRun(self.ID, c.origin, c.log, c.at)
+		r, err := m.startRun(self.ID, c.origin, c.log, c.at, nil)
 		if err == nil {
 			r.fetched.Store(c.fetched)
 		}

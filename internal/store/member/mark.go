@@ -23,7 +23,7 @@ import (
 // it answers for that, a node marks how far its disk goes in a file that only memory holds. A disk that has all of that has
 // forgotten nothing, and its node runs under the old ID again. No restore of a disk takes the mark back, and a reboot erases it.
 //
-// A node erases its mark before it lets others count on its run being over: before it waits, and before it leaves a receipt.
+// A node erases its mark before it waits, since others then count on its run being over. It turns it into a stub before it leaves a receipt.
 // A full disk ends a run as a crash does, and so leaves the mark.
 // testdata/rejoin.pml has these rules.
 
@@ -35,6 +35,14 @@ type mark struct {
 	receipt
 	Cluster, Term uint64
 	Checkpoint    replication.Checkpoint
+	// Kept has the receipts that peers have left with the run.
+	Kept []receipt `json:",omitempty"`
+	// A mark that has a Stub has nothing else, and so proves no disk by itself.
+	Stub *stub `json:",omitempty"`
+}
+
+func (m mark) origin(own stored) origin {
+	return origin{storeEra: own.storeEra, Cluster: m.Cluster, Term: m.Term, Past: own.past}
 }
 
 // markFile is nil for a node that keeps no mark.
@@ -143,14 +151,38 @@ func (m *Member) openMark(diskID uint64) {
 	}
 }
 
-// awaitSpace reports whether a node that has a mark can write. If it cannot, it keeps the mark for as long as the
-// others could neither go on nor compare logs without a node that is silent, since only its vote could then help.
+// resumeIfProven goes on with the last run, if the node's mark lets it. Meanwhile the node tells its peers that it is busy.
+func (m *Member) resumeIfProven(ctx context.Context, self status, own stored, mayWrite func() bool) (tried bool, err error) {
+	last, marked := m.mark.read()
+	hasStub := last.Stub != nil && last.Stub.Left.receipt == receiptFor(own.member, own.log) &&
+		last.Stub.Left.Checkpoint.Members.Find(own.member).Address == m.cfg.Peers[self.Name]
+	if !marked || self.WantsEra || !hasStub && !last.proves(own) {
+		return false, nil
+	}
+	m.mu.Lock()
+	m.self = self
+	m.self.Phase, m.self.Unwritable = busy, false
+	m.mu.Unlock()
+	if hasStub {
+		if keeper, found := m.awaitKeeper(ctx, last.Stub, own); found {
+			return true, m.resume(ctx, keeper, own, last.Stub)
+		}
+	} else if m.awaitSpace(ctx, mayWrite) { //mutant:mark-awaits-space
+		return true, m.resumeFromMark(last, own)
+	}
+	return ctx.Err() != nil, ctx.Err()
+}
+
+// needsOldVote reports whether the others can neither go on nor compare logs without a node that is silent.
+func (m *Member) needsOldVote(v view) bool {
+	_, othersGoOn := v.find(func(s status) bool { return s.Leading && !hopeless(s, v) })
+	return !othersGoOn && len(v.missing(m.names, m.currentRuling())) > 0
+}
+
+// awaitSpace reports whether a node that has a mark can write. If it cannot, it keeps the mark for as long as only its vote could help.
 func (m *Member) awaitSpace(ctx context.Context, mayWrite func() bool) bool {
 	for explainAt := time.Now(); !mayWrite(); {
-		v := m.survey(ctx, nil)
-		_, othersGoOn := v.find(func(s status) bool { return s.Leading && !hopeless(s, v) })
-		mayCompare := len(v.missing(m.names, m.currentRuling())) == 0
-		if othersGoOn || mayCompare || !pause(ctx, pollEvery) {
+		if !m.needsOldVote(m.survey(ctx, nil)) || !pause(ctx, pollEvery) {
 			return false
 		}
 		if time.Now().After(explainAt) {
@@ -168,5 +200,5 @@ func (m *Member) resumeFromMark(last mark, own stored) error {
 		return err
 	}
 	m.log.Info("this node's disk has all that it had before its process ended, so it keeps its vote")
-	return m.resumeRun(own, origin{storeEra: own.storeEra, Cluster: last.Cluster, Term: last.Term, Past: own.past}, at)
+	return m.resumeRun(own, last.origin(own), at, last.Kept)
 }

@@ -113,14 +113,74 @@ func TestANodeThatLeavesAReceiptLeavesNoMark(t *testing.T) {
 	})
 }
 
-// The receipt was only in the memory of the node that then crashed.
 func TestACleanStopAndACrashHaltNoShardWithANodeDown(t *testing.T) {
-	knownbug.Expect(t, "no write is acknowledged")
-	withMarks(t, func(t *testing.T, s *testStore, leader, follower, down *testNode) {
+	for name, restartKeeper := range map[string]func(keeper, stopped *testNode){
+		"the keeper crashes":       func(keeper, _ *testNode) { kill(keeper) },
+		"the keeper stops cleanly": func(keeper, _ *testNode) { stopCleanly(keeper) },
+		"the keeper crashes twice": func(keeper, _ *testNode) {
+			kill(keeper)
+			start(keeper)
+			time.Sleep(5 * time.Second)
+			kill(keeper)
+		},
+		"the other crashes while it awaits the keeper": func(keeper, stopped *testNode) {
+			kill(keeper)
+			start(stopped)
+			time.Sleep(5 * time.Second)
+			kill(stopped)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withMarks(t, func(t *testing.T, s *testStore, leader, follower, down *testNode) {
+				era := s.era()
+				kill(down)
+				s.write(3)
+				stopCleanly(follower)
+				restartKeeper(leader, follower)
+				start(leader, follower)
+				time.Sleep(10 * time.Second)
+				if !s.tryWrite() {
+					t.Error("no write is acknowledged")
+				}
+				start(down)
+				s.checkWhole(era, s.nodes...)
+			})
+		})
+	}
+}
+
+// The node runs on elsewhere and stops cleanly there too. It then returns to its first machine and disk, whose stub names the same keeper.
+func TestAStubIsGoodOnlyForItsOwnReceipt(t *testing.T) {
+	withMarks(t, func(_ *testing.T, s *testStore, keeper, n, down *testNode) {
+		era, first := s.era(), n.cfg.RunDir
 		kill(down)
+		stopCleanly(n)
+		old := n.saveDisk()
+		boot(n)
+		start(n)
+		s.write(10)
+		stopCleanly(n)
+		kill(keeper)
+		n.cfg.RunDir = first
+		n.setDisk(old)
+		start(keeper, n)
+		s.checkHalted(keeper, n)
+		start(down)
+		s.checkWhole(era, s.nodes...)
+	})
+}
+
+// The other two cannot tell whether it has run on elsewhere, with the keeper.
+func TestACleanStopHaltsNoShardWhoseKeeperThenStaysDown(t *testing.T) {
+	knownbug.Expect(t, "no write is acknowledged")
+	withMarks(t, func(t *testing.T, s *testStore, leader, follower, other *testNode) {
 		stopCleanly(follower)
-		kill(leader)
-		start(leader, follower)
+		for _, n := range []*testNode{leader, other} {
+			if n.use(func(m *Member) bool { return len(m.status().Deposits) > 0 }) {
+				kill(n)
+			}
+		}
+		start(follower)
 		time.Sleep(10 * time.Second)
 		if !s.tryWrite() {
 			t.Error("no write is acknowledged")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/store/logfile"
@@ -19,6 +20,9 @@ import (
 // A receipt is given to one peer, in one attempt, and is redeemed before Raft starts.
 // So it works at most once, and a disk that is rolled back to it later gains nothing.
 // Only the process that has asked for it, and has heard no answer, may ask again.
+//
+// A keeper that crashes inherits its receipts from its own mark. That mark may be stale, if the keeper has waited on
+// another machine meanwhile. So only a node that has never waited since it left the receipt may redeem it, and a stub in its own mark shows that.
 
 const (
 	// quickSurvey bounds a survey whose silent peers are simply taken for absent.
@@ -46,7 +50,19 @@ type deposit struct {
 	Checkpoint replication.Checkpoint
 }
 
-// redemption asks a keeper for a receipt. A repeat has the same Claimant, which the previous release neither sends nor reads.
+// stub is what a node's mark keeps of its deposit.
+type stub struct {
+	Keeper string
+	Left   mark
+}
+
+// claim asks a keeper for a receipt. Marked says that the node has its stub.
+type claim struct {
+	redemption
+	Marked bool `json:",omitempty"`
+}
+
+// redemption is a claim and its repeats, which have the same Claimant.
 type redemption struct {
 	receipt
 	Claimant uint64 `json:",omitempty"`
@@ -72,11 +88,12 @@ func (m *Member) leaveReceipt(r *run) {
 		return
 	}
 	keeper, err := m.chooseKeeper(r.origin.Cluster)
+	left := mark{receipt: receiptFor(r.id, at.File), Cluster: r.origin.Cluster, Term: r.origin.Term, Checkpoint: at.Checkpoint}
 	if err == nil {
-		err = m.mark.erase() //mutant:receipt-erases-mark
+		err = m.mark.write(mark{Stub: &stub{Keeper: keeper, Left: left}}) //mutant:receipt-erases-mark
 	}
 	if err == nil {
-		_, err = m.peers.ask(context.Background(), keepTimeout, keeper, keepPath, deposit{receiptFor(r.id, at.File), r.origin, at.Checkpoint})
+		_, err = m.peers.ask(context.Background(), keepTimeout, keeper, keepPath, deposit{left.receipt, r.origin, at.Checkpoint})
 	}
 	if err != nil {
 		m.log.Info("this node left no receipt, so without its mark its next start needs a quorum of the others, or all of them", "cause", err)
@@ -107,39 +124,6 @@ func (m *Member) findKeeper(look func() view, tests ...func(status) bool) (keepe
 	return keeper, found
 }
 
-// keep holds a peer's receipt for as long as this run lasts and the peer is a member.
-func (r *run) keep(kept deposit) error {
-	if kept.Origin.Cluster != r.origin.Cluster {
-		return errors.New("that is another cluster's")
-	}
-	r.receipts.Store(kept.Receipt, kept)
-	return nil
-}
-
-func (r *run) redeem(claimed redemption) error {
-	r.redeeming.Lock()
-	defer r.redeeming.Unlock()
-	if claimed.Claimant != 0 && r.redeemed[claimed.ID] == claimed {
-		return nil
-	}
-	if _, kept := r.receipts.LoadAndDelete(claimed.receipt); !kept {
-		return errors.New("no such receipt")
-	}
-	r.redeemed[claimed.ID] = claimed
-	return nil
-}
-
-func (r *run) listDeposits(members replication.Members) (kept []deposit) {
-	for key, value := range r.receipts.Range {
-		if members.Votes(key.(receipt).ID) {
-			kept = append(kept, value.(deposit))
-		} else {
-			r.receipts.Delete(key)
-		}
-	}
-	return kept
-}
-
 // depositFor returns what a node keeps for a disk, or a zero deposit.
 func (m *Member) depositFor(s status, own stored) deposit {
 	if open := m.redemption; open.claimant != 0 && open.keeper == s.ID && open.kept.Receipt == receiptFor(own.member, own.log) {
@@ -158,12 +142,38 @@ func (m *Member) keptSeat(s status, own stored) replication.Member {
 	return m.depositFor(s, own).Checkpoint.Members.Find(own.member)
 }
 
-// resume starts Raft on the old log, under the ID in a receipt that a peer keeps.
-func (m *Member) resume(ctx context.Context, keeper status, own stored) error {
+// awaitKeeper returns the peer that keeps a stub's receipt. While that is away, the node holds out for as long as nobody could use its disk.
+func (m *Member) awaitKeeper(ctx context.Context, left *stub, own stored) (keeper status, found bool) {
+	keeps := func(s status) bool {
+		return slices.Contains(s.Inherited, left.Left.receipt) || m.depositFor(s, own).Receipt == left.Left.receipt
+	}
+	for explainAt := time.Now().Add(time.Second); ; {
+		v := m.glance(ctx, keeps)
+		keeper, found = v.find(keeps)
+		if found && m.data.checkSpace(0) == nil {
+			return keeper, true
+		}
+		_, othersWait := v.find(func(s status) bool { return s.Phase == waiting })
+		isLost := !found && v[left.Keeper].Phase == running
+		if othersWait || isLost || !m.needsOldVote(v) || !pause(ctx, pollEvery) {
+			return status{}, false
+		}
+		if time.Now().After(explainAt) {
+			m.explain(checkComparable(v, m.names, m.currentRuling()))
+			explainAt = time.Now().Add(explainEvery)
+		}
+	}
+}
+
+// resume starts Raft on the old log, under the ID in a receipt that a peer keeps. The stub may be nil.
+func (m *Member) resume(ctx context.Context, keeper status, own stored, left *stub) error {
 	m.setPhase(busy)
 	kept := m.depositFor(keeper, own)
+	if left != nil && kept.Receipt != left.Left.receipt {
+		kept = deposit{left.Left.receipt, left.Left.origin(own), left.Left.Checkpoint}
+	}
 	m.redemption = openRedemption{keeper: keeper.ID, claimant: cmp.Or(m.redemption.claimant, newID()), kept: kept}
-	_, err := m.peers.ask(ctx, answerTimeout, keeper.Name, redeemPath, redemption{kept.Receipt, m.redemption.claimant})
+	_, err := m.peers.ask(ctx, answerTimeout, keeper.Name, redeemPath, claim{redemption{kept.Receipt, m.redemption.claimant}, left != nil})
 	if err == nil || errors.As(err, new(refusalError)) {
 		m.redemption = openRedemption{}
 	}
@@ -171,5 +181,5 @@ func (m *Member) resume(ctx context.Context, keeper status, own stored) error {
 		return fmt.Errorf("redeeming this node's receipt: %w", err)
 	}
 	m.log.Info("this node's disk is as it left it, and the store needs its vote", "confirmed_by", keeper.Name)
-	return m.resumeRun(own, kept.Origin, kept.Checkpoint)
+	return m.resumeRun(own, kept.Origin, kept.Checkpoint, nil)
 }

@@ -329,14 +329,24 @@ func TestNodesWhoseFoldersWereSwappedSayWhyTheyWait(t *testing.T) {
 }
 
 func TestOnlyItsFirstClaimantGetsAReceiptAgain(t *testing.T) {
-	r, left := &run{redeemed: map[uint64]redemption{}}, receipt{ID: 7}
+	r, left := newKeeper(nil, nil), receipt{ID: 7}
 	for _, first := range []uint64{0, 1} {
 		must(t, r.keep(deposit{Receipt: left}))
-		must(t, r.redeem(redemption{left, first}))
+		must(t, r.redeem(claim{redemption: redemption{left, first}}))
 		for second := range uint64(3) {
-			if err := r.redeem(redemption{left, second}); (err == nil) != (first != 0 && second == first) {
+			if err := r.redeem(claim{redemption: redemption{left, second}}); (err == nil) != (first != 0 && second == first) {
 				t.Errorf("claimant %d after claimant %d gets %v", second, first, err)
 			}
 		}
 	}
+}
+
+// Its keeper's mark may be from before a comparison, which counted on the claimant's run being over.
+func TestOnlyANodeWithItsStubGetsAnInheritedReceipt(t *testing.T) {
+	left := receipt{ID: 7}
+	k := newKeeper(nil, []receipt{left})
+	if k.redeem(claim{redemption: redemption{left, 1}}) == nil {
+		t.Error("a node that has waited gets it")
+	}
+	must(t, k.redeem(claim{redemption{left, 2}, true}))
 }

@@ -36,11 +36,7 @@ type run struct {
 	deleted atomic.Bool
 	// fetched counts the bytes of log that peers have sent for this run, other than through Raft.
 	fetched atomic.Int64
-	// receipts maps each that peers have left here to its deposit.
-	receipts sync.Map
-	// redeemed has the last that each member has taken back.
-	redeemed  map[uint64]redemption
-	redeeming sync.Mutex
+	keeper  *keeper
 }
 
 // longLock is a mutex that is held across waits for the network. Unlike sync.Mutex, it lets a test's virtual time pass meanwhile.
@@ -49,15 +45,16 @@ type longLock chan struct{}
 func (l longLock) Lock()   { l <- struct{}{} }
 func (l longLock) Unlock() { <-l }
 
-// startRun takes over the log.
-func (m *Member) startRun(id uint64, from origin, log *logfile.File, at replication.Checkpoint) (*run, error) {
+// startRun takes over the log, and the receipts that the run kept in an earlier process.
+func (m *Member) startRun(id uint64, from origin, log *logfile.File, at replication.Checkpoint, inherited []receipt) (*run, error) {
+	keeper := newKeeper(m.mark, inherited)
 	node := replication.New(replication.Config{
 		ID: id, Cluster: from.Cluster, Client: m.peers.client, BeforeWrite: m.cfg.BeforeWrite,
 		AfterWrite: func(log *logfile.File, at replication.Checkpoint) error {
-			return m.mark.write(mark{receipt: receiptFor(id, log), Cluster: from.Cluster, Term: from.Term, Checkpoint: at})
+			return keeper.mark(mark{receipt: receiptFor(id, log), Cluster: from.Cluster, Term: from.Term, Checkpoint: at})
 		},
 	})
-	r := &run{Node: node, id: id, origin: from, copying: make(longLock, 1), redeemed: map[uint64]redemption{}}
+	r := &run{Node: node, id: id, origin: from, copying: make(longLock, 1), keeper: keeper}
 	if err := r.Resume(log, at); err != nil {
 		r.Close()
 		log.Close()
@@ -72,8 +69,8 @@ func (m *Member) startRun(id uint64, from origin, log *logfile.File, at replicat
 }
 
 // resumeRun goes on with the run that last had a disk.
-func (m *Member) resumeRun(own stored, from origin, at replication.Checkpoint) error {
-	r, err := m.startRun(own.member, from, own.log, at)
+func (m *Member) resumeRun(own stored, from origin, at replication.Checkpoint, inherited []receipt) error {
+	r, err := m.startRun(own.member, from, own.log, at, inherited)
 	if err == nil {
 		r.resumed, r.moved = true, at.Members.Find(r.id).Address != m.cfg.Peers[m.cfg.Name]
 	}
@@ -94,6 +91,7 @@ func (m *Member) stopRun() {
 	m.mu.Unlock()
 	if r != nil {
 		r.Close()
+		r.keeper.close()
 		r.Status().File.Close()
 	}
 }

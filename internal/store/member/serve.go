@@ -41,8 +41,8 @@ func (m *Member) listen(ctx context.Context) error {
 		return nil
 	}))
 	mux.HandleFunc("POST "+scrubPath, answerRunning(m, func(r *run, _ struct{}) error { return m.scrub(r) }))
-	mux.HandleFunc("POST "+keepPath, answerRunning(m, (*run).keep))
-	mux.HandleFunc("POST "+redeemPath, answerRunning(m, (*run).redeem))
+	mux.HandleFunc("POST "+keepPath, answerRunning(m, func(r *run, kept deposit) error { return r.keeper.keep(kept) }))
+	mux.HandleFunc("POST "+redeemPath, answerRunning(m, func(r *run, claimed claim) error { return r.keeper.redeem(claimed) }))
 	mux.HandleFunc("POST "+movedPath, answerRunning(m, (*run).noteMove))
 	mux.HandleFunc("POST "+reachPath, func(w http.ResponseWriter, request *http.Request) {
 		reply(w, slices.Collect(maps.Keys(m.reach(request.Context(), m.status().Members))))

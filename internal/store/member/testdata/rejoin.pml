@@ -62,9 +62,11 @@ Log seatLog[N];
 /* A node's receipt, and the node that keeps it, or N. */
 byte keeper[N], receiptVote[N], receiptID[N];
 Log receiptLog[N];
+bool inherited[N]; /* It has outlived its keeper's process, in that one's mark. */
 
 /* Whether a node's machine has a mark. Only BAD's disk can come to differ from that, so only its mark has contents. */
 bool marked[N];
+bool handed[N]; /* The mark was left beside a receipt. */
 byte markVote, markID, markCluster;
 Log markLog;
 
@@ -82,11 +84,12 @@ byte committedIn, written, stops, clusters;
 #define third(a, b) (3 - a - b)
 
 inline dropSeat(n) { seat[n] = 0; seatCluster[n] = 0; seatTerm[n] = 0; erase(seatLog[n]) }
-inline dropReceipt(n) { keeper[n] = N; receiptVote[n] = 0; receiptID[n] = 0; erase(receiptLog[n]) }
-inline dropMark(n) { marked[n] = false; if :: n == BAD -> markVote = 0; markID = 0; markCluster = 0; erase(markLog) :: else fi; skip }
+inline dropReceipt(n) { keeper[n] = N; inherited[n] = false; receiptVote[n] = 0; receiptID[n] = 0; erase(receiptLog[n]) }
+inline dropKept(n) { for (i : 0 .. N - 1) { if :: keeper[i] == n -> dropReceipt(i) :: else fi }; skip }
+inline dropMark(n) { marked[n] = false; handed[n] = false; if :: n == BAD -> markVote = 0; markID = 0; markCluster = 0; erase(markLog) :: else fi; skip }
 /* mark.go: the mark follows each sync, and nothing reads it before the process ends. */
 inline leaveMark(n) {
-	marked[n] = true;
+	marked[n] = true; handed[n] = false;
 	if :: n == BAD -> markVote = vote[n]; markID = id[n]; markCluster = cluster[n]; copy(markLog, log[n]) :: else fi;
 	skip
 }
@@ -96,7 +99,7 @@ inline halt(n) {
 	/* The write may not have reached the leader's own disk. */
 	if :: leads[n] && !(matched[n] & 1 << n) -> i = log[n].length - 1; cut(log[n], i) :: else fi;
 	stops++; phase[n] = down; leads[n] = false; matched[n] = 0; dropSeat(n);
-	for (i : 0 .. N - 1) { if :: keeper[i] == n -> dropReceipt(i) :: else fi };
+	for (i : 0 .. N - 1) { if :: keeper[i] == n -> inherited[i] = true :: else fi };
 	skip
 }
 
@@ -146,6 +149,12 @@ inline acknowledge(n) {
 #define comparable (present(0) && present(1) && present(2))
 #endif
 
+#ifdef FLAW_ANY_DISK_MATCHES_A_MARK
+#define proven (id[BAD] == markID && cluster[BAD] == markCluster)
+#else
+#define proven (id[BAD] == markID && cluster[BAD] == markCluster && vote[BAD] >= markVote && covers(log[BAD], markLog))
+#endif
+
 /* What node n does with node p. */
 proctype pair(byte n, p) {
 end:	do
@@ -182,9 +191,10 @@ end:	do
 
 	/* receipt.go */
 	:: d_step { phase[n] == voter && votes(p, cluster[n]) && stops < STOPS ->
-		halt(n); keeper[n] = p; receiptVote[n] = vote[n]; receiptID[n] = id[n]; copy(receiptLog[n], log[n]);
-#ifdef FLAW_A_RECEIPT_LEAVES_THE_MARK
-		leaveMark(n)
+		halt(n); dropKept(n); keeper[n] = p; inherited[n] = false; receiptVote[n] = vote[n]; receiptID[n] = id[n]; copy(receiptLog[n], log[n]);
+		leaveMark(n);
+#ifndef FLAW_A_RECEIPT_LEAVES_THE_MARK
+		handed[n] = true
 #endif
 		}
 #ifdef FLAW_ANY_DISK_RESUMES
@@ -192,11 +202,21 @@ end:	do
 #else
 #define matches(n) (receiptID[n] == id[n] && receiptVote[n] == vote[n] && same(receiptLog[n], log[n]))
 #endif
-	:: d_step { phase[n] == waiting && keeper[n] == p && matches(n) -> phase[n] = voter; dropSeat(n);
+	:: d_step { phase[n] == waiting && keeper[n] == p && !inherited[n] && matches(n) -> phase[n] = voter; dropSeat(n);
 #ifndef FLAW_RECEIPT_LASTS
 		dropReceipt(n)
 #endif
 		}
+	/* BAD may have resumed from any of its old marks, so it is taken to offer every receipt. */
+#ifdef FLAW_ANY_KEEPER_WILL_DO
+#define offers(p, n) (phase[p] == voter)
+#else
+#define offers(p, n) (phase[p] == voter && (p == BAD || keeper[n] == p && matches(n)))
+#endif
+	:: d_step { phase[n] == down && handed[n] && (n != BAD || proven) && offers(p, n) -> phase[n] = voter; dropReceipt(n); dropMark(n) }
+#ifdef AN_INHERITED_RECEIPT_NEEDS_NO_MARK /* This flaw takes four stops, which is more than TestModel plays. */
+	:: d_step { phase[n] == waiting && keeper[n] != N && matches(n) && offers(p, n) -> phase[n] = voter; dropSeat(n); dropReceipt(n) }
+#endif
 
 #ifdef FLAW_SURVIVOR_IS_TRUSTED
 	/* A node that has stayed up seats one that has come back, with no quorum. */
@@ -210,17 +230,12 @@ proctype node(byte n) {
 end:	do
 	:: d_step { leads[n] && !written -> push(log[n], 2 * vote[n] + 1); written++; matched[n] = 0 }
 	:: d_step { leads[n] && !(matched[n] & 1 << n) -> matched[n] = matched[n] | 1 << n; acknowledge(n) }
-	:: d_step { phase[n] != down && phase[n] != gone && stops < STOPS -> halt(n) }
+	:: d_step { phase[n] != down && phase[n] != gone && stops < STOPS -> halt(n); dropKept(n) }
 	:: d_step { phase[n] == voter && stops < STOPS -> halt(n); leaveMark(n) }
-	/* BAD may wait on another machine, or under the last release, and so leave its mark where it is. */
+	/* BAD may wait on another machine, and so leave its mark where it is. */
 	:: d_step { phase[n] == down && n == BAD -> phase[n] = waiting }
-	:: d_step { phase[n] == down -> phase[n] = waiting; dropMark(n) }
-#ifdef FLAW_ANY_DISK_MATCHES_A_MARK
-#define proven (id[BAD] == markID && cluster[BAD] == markCluster)
-#else
-#define proven (id[BAD] == markID && cluster[BAD] == markCluster && vote[BAD] >= markVote && covers(log[BAD], markLog))
-#endif
-	:: d_step { phase[n] == down && marked[n] && (n != BAD || proven) -> phase[n] = voter; dropMark(n) }
+	:: d_step { phase[n] == down -> phase[n] = waiting; dropMark(n); dropKept(n) }
+	:: d_step { phase[n] == down && marked[n] && !handed[n] && (n != BAD || proven) -> phase[n] = voter; dropMark(n) }
 	od
 }
 
