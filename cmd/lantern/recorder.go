@@ -18,7 +18,7 @@ type recorderCommand struct {
 	Name        string   `required:"" help:"A name for logs, which the admin API shows too."`
 	Gateway     []string `required:"" placeholder:"URL" help:"The gateways, or their load balancer, such as https://meet.example.com."`
 	TokenKeys   string   `required:"" placeholder:"FILE" help:"The file recorder/token.keys from 'lantern credentials init'. A changed file is picked up."`
-	Capacity    uint16   `placeholder:"N" help:"How many recordings to take at once. The default is one for each core."`
+	Capacity    uint16   `placeholder:"N" help:"How many recordings to take at once. The default is one for each core. Beside each, it takes 8 that have a single track."`
 	StreamHosts []string `default:"*" placeholder:"HOST" help:"The servers that apps may stream to, such as *.youtube.com, or none. The default is any."`
 	Ops         string   `placeholder:"HOST:PORT" help:"Where to serve /livez, /readyz, /metrics and profiles."`
 

@@ -31,7 +31,7 @@ type gateways struct {
 func newGateways(cfg Config) *gateways {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	// With HTTP/2, all calls through a load balancer would share one connection, and so one gateway's fate.
-	transport.Protocols, transport.TLSClientConfig, transport.MaxIdleConnsPerHost = new(http.Protocols), nil, cfg.Capacity+1
+	transport.Protocols, transport.TLSClientConfig, transport.MaxIdleConnsPerHost = new(http.Protocols), nil, (1+singlesPerPlace)*cfg.Capacity+1
 	transport.Protocols.SetHTTP1(true)
 	return &gateways{Config: cfg, transport: transport}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/room/recording"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/adminpb"
 )
 
@@ -33,6 +34,8 @@ type hold struct {
 	changed                      chan struct{}
 	// forgotten is set, before held ends, if the room does not know of the recording.
 	forgotten atomic.Bool
+	// reportsLapses is set once no gateway can be of the last release, which refuses a report with a field that it does not know.
+	reportsLapses atomic.Bool
 	// described is the recording as the owner last answered with it.
 	described atomic.Pointer[adminpb.Recording]
 
@@ -54,12 +57,18 @@ func (h *hold) send() (*adminpb.Assignment, error) {
 	h.report.Sequence++
 	report, asked := proto.CloneOf(h.report), time.Now()
 	h.mu.Unlock()
+	if !h.reportsLapses.Load() {
+		report.Lapsed, report.PastLapses = nil, nil
+	}
 	answer, err := h.gateways.report(h.open, report)
 	if err != nil {
 		return nil, err
 	}
 	if answer.Now != nil {
 		h.clock.observe(answer.Now.AsTime(), asked, time.Now())
+	}
+	if answer.Version >= version.Lapses {
+		h.reportsLapses.Store(true)
 	}
 	if answer.Recording != nil {
 		h.described.Store(answer.Recording)
@@ -116,9 +125,10 @@ func (h *hold) tell(capturing bool, problem string) {
 		} else if report.Problem != "" && problem == "" {
 			troubledGauge.Dec()
 		}
-		if capturing {
+		if capturing && report.Lapsed != nil {
+			report.PastLapses = recording.WithHole(report.PastLapses, &adminpb.Span{From: report.Lapsed, To: timestamppb.New(h.clock.now())})
 			report.Lapsed = nil
-		} else if report.Capturing {
+		} else if !capturing && report.Capturing {
 			report.Lapsed = timestamppb.New(h.clock.now())
 		}
 		if report.Capturing != capturing || report.Problem != problem {

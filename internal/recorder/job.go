@@ -39,8 +39,10 @@ type job struct {
 	place    parts.Place
 }
 
-// take makes one part of a room's recording, if it gets one, and then finishes the recording or gives it up.
+// take makes one part of a room's recording, if it gets one, and then finishes the recording or gives it up. It frees the caller's place in taken.
 func (r *recorder) take(running, wanted context.Context, room string) {
+	places, gauge := r.taken, recordingsGauge
+	defer func() { <-places }()
 	j := &job{Config: r.Config, libraries: r.libraries, room: room, holder: rand.Uint64() | 1}
 	j.hold = newHold(running, r.gateways, &adminpb.RecorderReport{Room: room, Holder: j.holder, Recorder: r.Name})
 	defer j.close()
@@ -48,6 +50,9 @@ func (r *recorder) take(running, wanted context.Context, room string) {
 	j.assigned, _ = j.send()
 	if j.assigned.GetPart() == 0 {
 		return
+	}
+	if j.assigned.Recording.Track != 0 && r.moveAside() {
+		places, gauge = r.singles, singlesGauge
 	}
 	if wanted.Err() == nil {
 		r.tryRoom(running, wanted, room) // A vacancy names a room once, however many of its recordings wait.
@@ -62,8 +67,8 @@ func (r *recorder) take(running, wanted context.Context, room string) {
 		}
 	})
 	j.log.Info("took a recording", "format", j.assigned.Recording.Format, "state", j.assigned.Recording.State)
-	recordingsGauge.Inc()
-	defer recordingsGauge.Dec()
+	gauge.Inc()
+	defer gauge.Dec()
 	go j.keep()
 	j.run(wanted)
 	r.emptySpool(wanted) // Another recorder may have finished the recording while only this one could not store.

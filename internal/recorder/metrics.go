@@ -7,8 +7,9 @@ import (
 
 var (
 	capacityGauge   = gauge("capacity", "Recordings that the recorder may have at once.")
-	recordingsGauge = gauge("recordings", "Recordings that the recorder is making or finishing.")
-	troubledGauge   = gauge("recordings_troubled", "Those of them that have a problem, such as a storage that takes nothing.")
+	recordingsGauge = gauge("recordings", "Recordings that the recorder is making or finishing, and that count against its capacity.")
+	singlesGauge    = gauge("single_tracks", "Recordings of one track that the recorder has beside its capacity.")
+	troubledGauge   = gauge("recordings_troubled", "Recordings that have a problem, such as a storage that takes nothing.")
 )
 
 func gauge(name, help string) prometheus.Gauge {

@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -68,7 +69,7 @@ func (j *job) record() error {
 }
 
 func (j *job) capture(p *part) (err error) {
-	if p.output, err = j.startOutput(p.writer); err != nil {
+	if p.output, err = j.startOutput(p); err != nil {
 		return err
 	}
 	wish := j.assigned.Recording
@@ -102,8 +103,8 @@ func betterCodecs(assigned *adminpb.Assignment, libraries ffmpeg.Libraries) (vp9
 	return hasRuns, hasRuns
 }
 
-func (j *job) startOutput(writer *parts.Writer) (output, error) {
-	wish := j.assigned.Recording
+func (j *job) startOutput(p *part) (output, error) {
+	wish, writer := j.assigned.Recording, p.writer
 	cfg := programme.Config{FFmpeg: j.FFmpeg, Libraries: j.libraries, Height: int(wish.Height), ID: wish.Id, Layout: wish.Layout, Miss: writer.Miss, Clock: j.clock.now}
 	switch wish.Format {
 	case recording.Tracks:
@@ -120,8 +121,32 @@ func (j *job) startOutput(writer *parts.Writer) (output, error) {
 			return nil, err
 		}
 		cfg.URL, cfg.Untried = destination, wish.State == recording.Starting
+		cfg.Redial = func(failure error) bool { return j.redial(p, failure) }
 	default:
 		return nil, errors.New("this recorder does not know the format " + wish.Format)
 	}
 	return programme.Start(j.open, cfg), nil
+}
+
+// redial reports whether a stream that has failed must be tried again within its part. That is so while
+// the room's owner does not answer, as in a store outage, since no recorder could then be given the next part.
+func (j *job) redial(p *part, failure error) bool {
+	if !j.reportsLapses.Load() {
+		return false
+	}
+	p.capturing.Store(false)
+	j.tell(false, "")
+	unanswered, cancel := context.WithTimeout(j.running, shortestTry)
+	defer cancel()
+	go func() {
+		if _, err := j.send(); err == nil {
+			cancel()
+		}
+	}()
+	<-unanswered.Done()
+	again := errors.Is(unanswered.Err(), context.DeadlineExceeded)
+	if again {
+		j.log.Warn("trying a stream again, though the room's owner does not answer", "problem", failure)
+	}
+	return again
 }

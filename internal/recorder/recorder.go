@@ -26,6 +26,8 @@ const (
 	pollInterval = 200 * time.Millisecond
 	// stopGrace is how long a stopping recorder has to store what it holds.
 	stopGrace = 25 * time.Second
+	// A recording of one track needs no encoder, so a recorder takes singlesPerPlace of those beside each place of its capacity.
+	singlesPerPlace = 8
 )
 
 // Config describes a recorder.
@@ -51,11 +53,18 @@ type recorder struct {
 	spool     parts.Spool
 	jobs      sync.WaitGroup
 	libraries ffmpeg.Libraries
-	// taken has an element for each job.
-	taken chan struct{}
+	// Each job has an element in one of these.
+	taken, singles chan struct{}
 	// unready is why the last poll failed, or nil.
 	unready    atomic.Pointer[error]
 	complaints rate.Sometimes
+}
+
+func newRecorder(cfg Config, g *gateways) *recorder {
+	return &recorder{
+		Config: cfg, gateways: g, taken: make(chan struct{}, cfg.Capacity), singles: make(chan struct{}, singlesPerPlace*cfg.Capacity),
+		complaints: rate.Sometimes{Interval: 10 * time.Second},
+	}
 }
 
 // Run records until ctx ends. It then stores what it has, and leaves its recordings to other recorders.
@@ -71,7 +80,8 @@ func Run(ctx context.Context, cfg Config) error {
 	} else if !libraries.AV1 {
 		slog.Warn("screens are shared in VP8 while they are recorded, since ffmpeg has neither libdav1d nor libaom")
 	}
-	r := &recorder{Config: cfg, gateways: newGateways(cfg), libraries: libraries, taken: make(chan struct{}, cfg.Capacity), complaints: rate.Sometimes{Interval: 10 * time.Second}}
+	r := newRecorder(cfg, newGateways(cfg))
+	r.libraries = libraries
 	r.unready.Store(new(errors.New("no gateway has answered yet")))
 	capacityGauge.Set(float64(cfg.Capacity))
 	if err := ops.Start(running, ops.Config{Role: "recorder", Address: cfg.Ops, Ready: func() error { return *r.unready.Load() }}); err != nil {
@@ -85,7 +95,7 @@ func Run(ctx context.Context, cfg Config) error {
 		wait := pollInterval + 2*pollInterval*time.Duration(len(r.taken))/time.Duration(cfg.Capacity)
 		sleep(ctx, wait/2+rand.N(wait))
 	}
-	slog.Info("recorder stopping", "recordings", len(r.taken))
+	slog.Info("recorder stopping", "recordings", len(r.taken)+len(r.singles))
 	defer time.AfterFunc(stopGrace, stop).Stop()
 	r.jobs.Wait()
 	return nil
@@ -130,11 +140,19 @@ func (r *recorder) poll(running, wanted context.Context) {
 func (r *recorder) tryRoom(running, wanted context.Context, room string) {
 	select {
 	case r.taken <- struct{}{}:
-		r.jobs.Go(func() {
-			defer func() { <-r.taken }()
-			r.take(running, wanted, room)
-		})
+		r.jobs.Go(func() { r.take(running, wanted, room) })
 	default:
+	}
+}
+
+// moveAside frees a job's place if a single track can have one of its own, and reports whether it has.
+func (r *recorder) moveAside() bool {
+	select {
+	case r.singles <- struct{}{}:
+		<-r.taken
+		return true
+	default:
+		return false
 	}
 }
 

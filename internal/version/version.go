@@ -64,6 +64,8 @@ const (
 	RecordingEnds = 7
 	// TrackRuns lets a recording of tracks have runs in VP9 and AV1.
 	TrackRuns = 7
+	// Lapses has a recorder say when a stream was out, so that one can come back in a store outage.
+	Lapses = 7
 	// RestoreDates dates saved settings, deletions and readmissions, which a restore compares with its backup.
 	RestoreDates = 7
 	// RecorderClaim has a recorder's tokens say that they are one's, and of which version.

@@ -11,4 +11,16 @@ If the worker was lost with the recorder, the hole begins where the claim says t
 
 **Tests.** `recording.TestAStreamListsEachTimeThatItWasOut` now has a late report, and `TestAStreamThatIsStoppedBeforeItsRecorderIsMissedHasAHole` the stop.
 
-**Left.** A stream that its server drops is not tried again until the outage is over, since each try is a new part, which the log must grant. A fix would start a new encoder on the running capture, and report that hole later. We have not built it, and `TestAStreamThatItsServerDropsIsTriedAgainInAStoreOutage` is marked.
+## A stream that its server dropped stayed out until the outage was over
+
+**Cause.** Each try was a new part, which the log must grant.
+
+**Fix.** If the room's owner does not answer within 3 s of the failure, the recorder starts another encoder on the running capture, at the present. It keeps the capture and the layout, since no subscription can be made in an outage.
+The owner may never see such a stream as `interrupted`, so reports now list the lapses that have ended, and the owner merges them into the holes. That waits for cluster version 7, since an older owner would list none.
+If the owner answers, the recorder gives the stream up as before, so that a recorder with a better network can try.
+
+**Tests.** `TestAStreamThatItsServerDropsIsTriedAgainInAStoreOutage` was marked, and now also checks the second connection's sound and the hole. `recording.TestAStreamThatCameBackInAnOutageListsEachLapseOnce` has the merging.
+
+**Cost.** One more report before a failed stream is given up.
+
+**Left.** A stream that is between two parts when the outage begins has no recorder, and waits for the store. If a recorder dies before the outage ends, the lapses that only it knew of are not listed.

@@ -12,3 +12,6 @@
 
 **Left.** The false silence stays. A track's file keeps every frame, and a programme leaves out one in ten until she has caught up.
 Until her next sender report, a lasting delay and a pause with a stopped clock give the very same packets at the same times, and a live programme cannot wait for that. `TestALastingRiseInDelayIsNoPause` is marked.
+
+We looked once more for anything that tells the two apart in time, and found nothing. Sequence numbers and timestamps run on in both, and senders need not mark a pause or date their packets.
+A report comes every few seconds, and a programme is mixed after one. A track's file could wait for it, but only by holding back sound that a recorder's crash would then lose. The silence is also what the meeting's people heard.

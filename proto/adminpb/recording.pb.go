@@ -611,7 +611,9 @@ type RecorderReport struct {
 	// Counts the holder's reports, which can overtake each other.
 	Sequence uint64 `protobuf:"varint,10,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// When it stopped capturing, on the room's clock. An outage may keep that from the owner for long.
-	Lapsed        *timestamppb.Timestamp `protobuf:"bytes,880,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
+	Lapsed *timestamppb.Timestamp `protobuf:"bytes,880,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
+	// The times for which a stream was out, and after which it came back within this part.
+	PastLapses    []*Span `protobuf:"bytes,1000,rep,name=past_lapses,json=pastLapses,proto3" json:"past_lapses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -719,6 +721,13 @@ func (x *RecorderReport) GetSequence() uint64 {
 func (x *RecorderReport) GetLapsed() *timestamppb.Timestamp {
 	if x != nil {
 		return x.Lapsed
+	}
+	return nil
+}
+
+func (x *RecorderReport) GetPastLapses() []*Span {
+	if x != nil {
+		return x.PastLapses
 	}
 	return nil
 }
@@ -857,7 +866,7 @@ const file_adminpb_recording_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\"!\n" +
 	"\tVacancies\x12\x14\n" +
-	"\x05rooms\x18\x01 \x03(\tR\x05rooms\"\xd9\x02\n" +
+	"\x05rooms\x18\x01 \x03(\tR\x05rooms\"\x90\x03\n" +
 	"\x0eRecorderReport\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x0e\n" +
@@ -870,7 +879,9 @@ const file_adminpb_recording_proto_rawDesc = "" +
 	"\x06result\x18\t \x01(\v2\x18.lantern.admin.RecordingR\x06result\x12\x1a\n" +
 	"\bsequence\x18\n" +
 	" \x01(\x04R\bsequence\x123\n" +
-	"\x06lapsed\x18\xf0\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x06lapsed\"\xb3\x01\n" +
+	"\x06lapsed\x18\xf0\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x06lapsed\x125\n" +
+	"\vpast_lapses\x18\xe8\a \x03(\v2\x13.lantern.admin.SpanR\n" +
+	"pastLapses\"\xb3\x01\n" +
 	"\n" +
 	"Assignment\x126\n" +
 	"\trecording\x18\x01 \x01(\v2\x18.lantern.admin.RecordingR\trecording\x12\x12\n" +
@@ -916,13 +927,14 @@ var file_adminpb_recording_proto_depIdxs = []int32{
 	9,  // 8: lantern.admin.Span.to:type_name -> google.protobuf.Timestamp
 	3,  // 9: lantern.admin.RecorderReport.result:type_name -> lantern.admin.Recording
 	9,  // 10: lantern.admin.RecorderReport.lapsed:type_name -> google.protobuf.Timestamp
-	3,  // 11: lantern.admin.Assignment.recording:type_name -> lantern.admin.Recording
-	9,  // 12: lantern.admin.Assignment.now:type_name -> google.protobuf.Timestamp
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	5,  // 11: lantern.admin.RecorderReport.past_lapses:type_name -> lantern.admin.Span
+	3,  // 12: lantern.admin.Assignment.recording:type_name -> lantern.admin.Recording
+	9,  // 13: lantern.admin.Assignment.now:type_name -> google.protobuf.Timestamp
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_adminpb_recording_proto_init() }

@@ -9,13 +9,13 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/gateway/admin"
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -91,25 +91,40 @@ func TestAStreamOutlastsItsServerAndItsRecorderAndKeepsItsKeySecret(t *testing.T
 	}
 }
 
-// Each try is a new part, which the log must grant.
+// No new part can be granted then, and the owner hears of the hole only afterwards.
 func TestAStreamThatItsServerDropsIsTriedAgainInAStoreOutage(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the stream is not back")
 	server, url := newRTMPServer(t)
 	m := newMeeting(t, cluster.Config{Recorders: 1}, nil)
 	m.converse()
-	m.awaitState("active", m.start(&adminpb.StartRecording{Url: url, Height: 360}))
+	id := m.start(&adminpb.StartRecording{Url: url, Height: 360})
+	m.awaitState("active", id)
 	await(t, "MediaMTX to offer the stream", func() bool { return server.streams() > 0 })
 	for _, node := range m.cluster.Processes(cluster.Store) {
 		check(t, node.Pause())
 	}
+	dropped := time.Now()
 	server.kill()
 	server.start()
 	before := server.streams()
 	time.Sleep(12 * time.Second)
 	if server.streams() == before {
-		t.Error("the stream is not back after 12 s")
+		t.Fatal("the stream is not back after 12 s")
 	}
+	back, film := time.Now(), filepath.Join(t.TempDir(), "film.flv")
+	run(t, "ffmpeg", "-i", url, "-t", "5", "-c", "copy", film)
+	checkInStep(t, "the stream's second connection", look(t, film), listen(t, film)(beepPitch+adaPitch), 2*time.Second)
+
+	for _, node := range m.cluster.Processes(cluster.Store) {
+		check(t, node.Resume())
+	}
+	await(t, "a hole from the drop until the stream was back", func() bool {
+		r := new(adminpb.Recording)
+		_ = m.call(http.MethodGet, nil, r, admin.RecordingsPath(roomName, id)) // It fails until the store has a leader.
+		return slices.ContainsFunc(r.Holes, func(hole *adminpb.Span) bool {
+			return hole.To != nil && hole.From.AsTime().Sub(dropped).Abs() < 3*time.Second && hole.To.AsTime().Before(back)
+		})
+	})
 }
 
 // contents returns all files under a folder, by their paths from there.

@@ -71,15 +71,21 @@ func Egress(room string, r *adminpb.Recording) *livekitpb.EgressInfo {
 
 // details says what LiveKit has no field for.
 func details(r *adminpb.Recording) string {
-	missing := missingTime(r)
-	if missing == 0 || !recording.Over(r.State) {
+	if r.Problem != "" || !recording.Over(r.State) {
 		return r.Problem
 	}
-	text := fmt.Sprintf("%v are missing", missing.Round(100*time.Millisecond))
-	if r.Format != recording.RTMP {
-		text += ", in the holes that the manifest lists"
+	var notes []string
+	switch missing := missingTime(r).Round(100 * time.Millisecond); {
+	case missing == 0:
+	case r.Format == recording.RTMP:
+		notes = append(notes, fmt.Sprintf("%v are missing", missing))
+	default:
+		notes = append(notes, fmt.Sprintf("%v are missing, in the holes that the manifest lists", missing))
 	}
-	return cmp.Or(r.Problem, text)
+	if r.Track != 0 && len(r.Files) > 1 {
+		notes = append(notes, fmt.Sprintf("the track changed its codec, so file_results has %d files", len(r.Files)))
+	}
+	return strings.Join(notes, "; ")
 }
 
 // missingTime returns how long a recording or any of its files has a hole.
@@ -125,8 +131,8 @@ func addResults(info *livekitpb.EgressInfo, r *adminpb.Recording) {
 				continue
 			}
 			from, to := file.Span.GetFrom().AsTime().UnixNano(), file.Span.GetTo().AsTime().UnixNano()
-			info.File = &livekitpb.EgressInfo_File{Filename: file.Name, Location: r.Location + "/" + file.Name, Size: int64(file.Size), StartedAt: from, EndedAt: to, Duration: to - from}
-			info.FileResults = append(info.FileResults, info.File)
+			result := &livekitpb.EgressInfo_File{Filename: file.Name, Location: r.Location + "/" + file.Name, Size: int64(file.Size), StartedAt: from, EndedAt: to, Duration: to - from}
+			info.File, info.FileResults = cmp.Or(info.File, result), append(info.FileResults, result)
 		}
 	}
 }

@@ -25,3 +25,11 @@ func TestAnEgressTellsOfItsFilesHolesToo(t *testing.T) {
 		}
 	}
 }
+
+func TestATrackThatChangedItsCodecHasTheFileThatWasAskedForAndSaysThatMoreFollow(t *testing.T) {
+	files := []*adminpb.RecordedFile{{Name: "talk.mkv"}, {Name: "talk-2.mkv"}}
+	info := Egress("room", &adminpb.Recording{Format: recording.Tracks, Track: 7, State: recording.Finished, Files: files})
+	if info.File.GetFilename() != "talk.mkv" || len(info.FileResults) != 2 || !strings.Contains(info.Details, "2 files") {
+		t.Errorf("the egress is %v", info)
+	}
+}

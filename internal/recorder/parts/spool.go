@@ -191,18 +191,21 @@ func storeSpooled(ctx context.Context, place Place, part string, queue []batch) 
 	if err := readJSON(ctx, place, place.path(partsFolder, part, manifestFile), &stored); err != nil {
 		return err
 	}
-	next := slices.IndexFunc(queue, func(b batch) bool { return b.Number == stored.Commits+1 })
-	for next >= 0 && next < len(queue) {
-		r := newRound(queue[next:], roundSize)
+	queue = slices.DeleteFunc(slices.Clone(queue), func(b batch) bool { return b.Number <= stored.Commits })
+	if len(queue) > 0 && queue[0].Number > stored.Commits+1 { // The storage has lost the rest, or a finisher has just removed it.
+		return storeLate(ctx, place, queue)
+	}
+	for len(queue) > 0 {
+		r := newRound(queue, roundSize)
 		if err := r.try(ctx, place); err != nil {
 			return err
 		}
-		next += r.batches
+		queue = queue[r.batches:]
 	}
 	return nil
 }
 
-// storeLate keeps the batches that a recording has been finished without. No finished file may change, so they become files that play by themselves.
+// storeLate keeps the batches that can get into none of a recording's files. No finished file may change, so they become files that play by themselves.
 func storeLate(ctx context.Context, place Place, queue []batch) error {
 	all := newRound(queue, math.MaxInt)
 	var part manifest
@@ -219,6 +222,6 @@ func storeLate(ctx context.Context, place Place, queue []batch) error {
 			return err
 		}
 	}
-	slog.Warn("a recording was finished without what the spool had of it, which now lies beside it", "location", place.Location(place.path(lateFolder, part.Name)))
+	slog.Warn("what the spool had of a recording cannot get into its files, and now lies beside them", "location", place.Location(place.path(lateFolder, part.Name)))
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -62,6 +63,26 @@ func TestASpoolLeavesAFinishedRecordingAloneAndIsKeptBesideIt(t *testing.T) {
 		check(t, err)
 		if words(content) != "<0><1><2><3><4><5>" || describe(t, place, r) != "<8><9> 0-8" {
 			t.Errorf("the late file has %s, and the finished one %s", words(content), describe(t, place, r))
+		}
+	})
+}
+
+// The storage has lost the part's start, or a finisher has removed it just after the recorder found the recording open.
+func TestASpoolThatNoLongerFitsItsPartIsKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		folder := storage.Folder(t.TempDir())
+		place, spool := PlaceOf(folder, "room", "id"), leftByAKill(t, folder)
+		batches, _ := filepath.Glob(filepath.Join(string(spool), "*/*"+batchSuffix))
+		check(t, os.Remove(batches[0]))
+		check(t, spool.Recover(t.Context(), folder))
+		late, _ := filepath.Glob(filepath.Join(place.String(), "late/*/7-ada-*.mkv"))
+		if len(late) != 1 {
+			t.Fatalf("the late files are %v", late)
+		}
+		content, err := os.ReadFile(late[0])
+		check(t, err)
+		if got := words(content); !strings.HasSuffix(got, "<3><4><5>") {
+			t.Errorf("the late file has %s", got)
 		}
 	})
 }

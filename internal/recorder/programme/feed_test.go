@@ -112,8 +112,27 @@ func TestHalfTheRateLeavesOutEverySecondFrameButNeverTheLast(t *testing.T) {
 		for n := range frames {
 			sums[crc32.ChecksumIEEE(p.at(start.Add(lengthOf(n))))] = true
 		}
-		if last := p.feeds[1].decoder.shown.number; len(sums) != want || last != frames {
+		if last := p.cues[0].feeds[1].decoder.shown.number; len(sums) != want || last != frames {
 			t.Errorf("at half the rate (%v), %d pictures are drawn, and the last is number %d", halfRate, len(sums), last)
+		}
+	}
+}
+
+// An encoder that lags has the next scenes and their frames in hand long before it draws them.
+func TestASpeakerWhoComesBackIsNotShownAsSheWasBefore(t *testing.T) {
+	const turn, subscribing = 60, 6
+	p, start := newPictures(t.Context(), Config{FFmpeg: "ffmpeg", Height: 36, Miss: func(_, _ time.Time) {}}), time.Now()
+	for nth, colour := range []string{"white", "gray", "black"} {
+		track, began := uint32(1+nth%2), nth*turn
+		p.show(layout.Scene{{Rectangle: image.Rect(0, 0, 64, 36), Track: track}}, start.Add(lengthOf(began)))
+		for n, frame := range encoded(t, "color="+colour+":64x36", signalpb.Codec_CODEC_VP8, turn-subscribing) {
+			frame.Track = track
+			p.add(frame, start.Add(lengthOf(began+subscribing+n)))
+		}
+	}
+	for n := range 3 * turn {
+		if luma := p.at(start.Add(lengthOf(n)))[4*64+32]; n >= 2*turn && luma > 200 {
+			t.Fatalf("picture %d is from her first turn", n)
 		}
 	}
 }

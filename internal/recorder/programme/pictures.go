@@ -1,6 +1,7 @@
 package programme
 
 import (
+	"cmp"
 	"context"
 	"image"
 	"slices"
@@ -25,14 +26,15 @@ type pictures struct {
 
 	mu sync.Mutex
 	// These wait for take.
-	arrived []videoFrame
+	arrived []arrival
 	cued    []*cue
+	// receiving has the feeds of the newest cue.
+	receiving map[uint32]*feed
 
 	// The rest belongs to the caller of at. cues begins with the one that holds.
 	cues   []*cue
 	data   []byte
 	canvas canvas
-	feeds  map[uint32]*feed
 	// The canvas has the tiles of drawn, with the pictures in shown.
 	drawn *cue
 	shown []*canvas
@@ -44,15 +46,19 @@ type cue struct {
 	scene layout.Scene
 	// names has one for each tile.
 	names []func() lettering
+	// feeds is by track. A track that leaves the scene and comes back gets a new feed, so that no old picture of it is shown.
+	feeds map[uint32]*feed
 }
 
-func (c *cue) shows(track uint32) bool {
-	return slices.ContainsFunc(c.scene, func(t layout.Tile) bool { return t.Track == track })
+// arrival is a frame on its way to a feed.
+type arrival struct {
+	to    *feed
+	frame videoFrame
 }
 
 func newPictures(ctx context.Context, cfg Config) *pictures {
 	size := image.Pt(cfg.width(), cfg.Height)
-	p := &pictures{Config: cfg, ctx: ctx, names: names{Config: cfg, ctx: ctx}, data: make([]byte, pictureSize(size)), feeds: map[uint32]*feed{}, cues: []*cue{{}}}
+	p := &pictures{Config: cfg, ctx: ctx, names: names{Config: cfg, ctx: ctx}, data: make([]byte, pictureSize(size)), cues: []*cue{{}}}
 	p.canvas, p.keyless = canvasOf(p.data, size), make(chan uint32, room.MaxVideoSlots)
 	return p
 }
@@ -63,48 +69,68 @@ func (p *pictures) show(scene layout.Scene, at time.Time) {
 	for _, tile := range scene {
 		names = append(names, tile.Name)
 	}
-	next := &cue{at: at, scene: scene, names: p.names.order(names)}
+	next := &cue{at: at, scene: scene, names: p.names.order(names), feeds: map[uint32]*feed{}}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.cued = append(p.cued, next)
+	for _, tile := range scene {
+		if tile.Track != 0 {
+			next.feeds[tile.Track] = cmp.Or(p.receiving[tile.Track], &feed{Config: p.Config, ctx: p.ctx, keyless: p.keyless, first: 1})
+		}
+	}
+	p.cued, p.receiving = append(p.cued, next), next.feeds
 }
 
 func (p *pictures) add(f *client.Frame, at time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.arrived = append(p.arrived, videoFrame{
-		track: f.Track, codec: f.Codec, at: at, key: f.Keyframe, data: slices.Clone(f.Data), temporal: f.Temporal, layerSync: f.LayerSync,
-	})
+	if to := p.receiving[f.Track]; to != nil {
+		p.arrived = append(p.arrived, arrival{to, videoFrame{
+			track: f.Track, codec: f.Codec, at: at, key: f.Keyframe, data: slices.Clone(f.Data), temporal: f.Temporal, layerSync: f.LayerSync,
+		}})
+	}
 }
 
 // take moves what has come since the last call to the caller of at.
-func (p *pictures) take() (arrived []videoFrame) {
+func (p *pictures) take() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.cues = append(p.cues, p.cued...)
-	arrived, p.arrived, p.cued = p.arrived, nil, nil
-	return arrived
+	for _, each := range p.arrived {
+		each.to.add(each.frame)
+	}
+	p.cues, p.arrived, p.cued = append(p.cues, p.cued...), nil, nil
 }
 
 // holds reports whether the next cue's time has come. It waits a little for the first frames of its new tracks, or their cards would flash up.
 func (p *pictures) holds(next *cue, at time.Time) bool {
 	awaited := func(t layout.Tile) bool {
-		f := p.feeds[t.Track]
-		return t.Track != 0 && !p.cues[0].shows(t.Track) && (f == nil || f.due == 0)
+		f := next.feeds[t.Track]
+		return f != nil && f != p.cues[0].feeds[t.Track] && (len(f.frames) == 0 || f.frames[0].at.After(at))
 	}
 	return !next.at.After(at) && (at.Sub(next.at) > cueTimeout || !slices.ContainsFunc(next.scene, awaited))
+}
+
+// advance brings the cues and their feeds to a time.
+func (p *pictures) advance(at time.Time) {
+	for ; len(p.cues) > 1 && p.holds(p.cues[1], at); p.cues = slices.Delete(p.cues, 0, 1) {
+		for track, f := range p.cues[0].feeds {
+			if f != p.cues[1].feeds[track] {
+				f.stop()
+			}
+		}
+	}
+	for _, f := range p.cues[0].feeds {
+		f.advance(at)
+	}
 }
 
 // at returns the picture that is nearest to a time. Times must rise, and the picture is valid until the next call.
 func (p *pictures) at(at time.Time) []byte {
 	at = at.Add(time.Second / frameRate / 2)
-	p.feed(p.take(), at)
-	for len(p.cues) > 1 && p.holds(p.cues[1], at) {
-		p.cues = p.cues[1:]
-	}
+	p.take()
+	p.advance(at)
 	now := p.cues[0]
 	for _, tile := range now.scene { // New decoders start side by side.
-		if f := p.feeds[tile.Track]; f != nil {
+		if f := now.feeds[tile.Track]; f != nil {
 			f.halfRate = tile.HalfRate
 			f.fit(tile.Size(), at)
 		}
@@ -116,7 +142,7 @@ func (p *pictures) at(at time.Time) []byte {
 	}
 	for i, tile := range now.scene {
 		var picture *canvas
-		if f := p.feeds[tile.Track]; f != nil {
+		if f := now.feeds[tile.Track]; f != nil {
 			picture = f.picture(tile.Size(), at)
 		}
 		if fresh || picture != p.shown[i] {
@@ -125,24 +151,4 @@ func (p *pictures) at(at time.Time) []byte {
 		}
 	}
 	return p.data
-}
-
-// feed gives frames to their tracks' feeds, and ends those that no cue needs.
-func (p *pictures) feed(arrived []videoFrame, at time.Time) {
-	for _, frame := range arrived {
-		if p.feeds[frame.track] == nil {
-			p.feeds[frame.track] = &feed{Config: p.Config, ctx: p.ctx, keyless: p.keyless, first: 1}
-		}
-		p.feeds[frame.track].add(frame)
-	}
-	for track, f := range p.feeds {
-		if !p.cues[0].shows(track) {
-			f.stop()
-			f.started, f.blindSince = time.Time{}, time.Time{}
-		}
-		f.advance(at)
-		if !slices.ContainsFunc(p.cues, func(c *cue) bool { return c.shows(track) }) {
-			delete(p.feeds, track)
-		}
-	}
 }

@@ -57,6 +57,8 @@ type Config struct {
 	URL *recording.StreamURL
 	// Untried says that the server has never taken this stream. Some look at its first seconds before they refuse its key.
 	Untried bool
+	// Redial is asked whether to connect again, after the failure of a stream that its server has taken before. It may wait.
+	Redial func(failure error) bool
 	// Segment takes it in MPEG-TS pieces that each play by themselves, with the times that they span.
 	Segment func(data []byte, from, to time.Time)
 }
@@ -100,7 +102,11 @@ func Start(ctx context.Context, cfg Config) *Programme {
 	p.director.Canvas = p.pictures.canvas.size()
 	p.video.share, p.audio.share = p.pictures.at, p.mixer.next
 	go func() {
-		err := p.encodeAll()
+		encode := p.encodeAll
+		if cfg.URL != nil {
+			encode = p.stream
+		}
+		err := encode()
 		p.cancel(err)
 		p.done <- err
 	}()
@@ -167,9 +173,9 @@ func (p *Programme) Tick(state capture.State) error {
 }
 
 // Flowing reports whether the encoder has put anything out. For a stream, its server has then taken it.
-func (p *Programme) Flowing() bool {
-	return p.flowing.Load() && (!p.Untried || lengthOf(int(p.fed.Load())) > trial)
-}
+func (p *Programme) Flowing() bool { return p.flowing.Load() && p.tried() }
+
+func (p *Programme) tried() bool { return !p.Untried || lengthOf(int(p.fed.Load())) > trial }
 
 // Close encodes the rest of what was captured.
 func (p *Programme) Close() error {
@@ -211,7 +217,7 @@ func (p *Programme) wake() {
 	p.moved.Broadcast()
 }
 
-// encodeAll replaces an encoder that dies or stands still, and gives the next all that is not yet in a segment. A stream never connects twice.
+// encodeAll replaces an encoder that dies or stands still, and gives the next all that is not yet in a segment.
 func (p *Programme) encodeAll() error {
 	for failures := 1; ; failures++ {
 		first := p.cut.Load()
@@ -219,11 +225,39 @@ func (p *Programme) encodeAll() error {
 		if p.cut.Load() > first {
 			failures = 1
 		}
-		if err == nil || p.URL != nil || p.ctx.Err() != nil || failures == encoderTries {
+		if err == nil || p.ctx.Err() != nil || failures == encoderTries {
 			return err
 		}
 		slog.Warn("replacing a recording's encoder", "error", err)
 	}
+}
+
+// stream connects for as long as Redial says so. Each connection begins at the present.
+func (p *Programme) stream() error {
+	for first := 0; ; {
+		err := p.encode(first)
+		if err == nil || p.ctx.Err() != nil || !p.tried() {
+			return err
+		}
+		p.flowing.Store(false)
+		goesOn := p.Redial(err)
+		if goesOn {
+			first, goesOn = p.present()
+		}
+		if !goesOn {
+			return err
+		}
+	}
+}
+
+// present returns the first frame that has yet to arrive, and whether any more will.
+func (p *Programme) present() (frame int, goesOn bool) {
+	p.moved.L.Lock()
+	defer p.moved.L.Unlock()
+	if p.ready.Before(p.start) {
+		return 0, !p.closed
+	}
+	return int(p.ready.Sub(p.start)*frameRate/time.Second) + 1, !p.closed
 }
 
 // encode runs one encoder, from some frame on.
@@ -243,9 +277,10 @@ func (p *Programme) encode(first int) error {
 	return tasks.Wait()
 }
 
-// feed gives one of the encoder's inputs its share of each frame's time.
+// feed gives one of the encoder's inputs its share of each frame's time. What a stream has missed
+// is made and dropped, since sound and pictures can be made only in order.
 func (p *Programme) feed(ctx context.Context, e *encoder, input *os.File, source *tape, first int) error {
-	for frame := first; ; frame++ {
+	for frame := min(source.oldest(), first); ; frame++ {
 		at, goesOn := p.await(ctx, frame)
 		if !goesOn {
 			return cmp.Or(ctx.Err(), e.end(input))
@@ -253,8 +288,10 @@ func (p *Programme) feed(ctx context.Context, e *encoder, input *os.File, source
 		if p.URL != nil {
 			source.forget(frame + 1)
 		}
-		if err := e.write(input, source.play(frame, at)); err != nil {
-			return err
+		if share := source.play(frame, at); frame >= first {
+			if err := e.write(input, share); err != nil {
+				return err
+			}
 		}
 		if input == e.video {
 			p.fed.Store(int64(frame) + 1)

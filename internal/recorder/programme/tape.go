@@ -43,6 +43,13 @@ func (t *tape) recall(frame int) []byte {
 	return nil
 }
 
+// oldest returns the first frame that can be played.
+func (t *tape) oldest() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.first
+}
+
 // forget drops all before a frame.
 func (t *tape) forget(frame int) {
 	t.mu.Lock()

@@ -1,8 +1,10 @@
 package recording
 
 import (
+	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/lanternwork/lantern/proto/adminpb"
@@ -36,6 +38,32 @@ func listLapse(shown *adminpb.Recording, before string, at *timestamppb.Timestam
 		openHole(shown, at)
 	case before == Interrupted && shown.State == Active:
 		closeHole(shown, at)
+	}
+}
+
+// WithHole returns holes that also cover one that has ended. It changes none of its arguments.
+func WithHole(holes []*adminpb.Span, added *adminpb.Span) (merged []*adminpb.Span) {
+	all := append(slices.Clone(holes), added)
+	slices.SortStableFunc(all, func(a, b *adminpb.Span) int { return a.From.AsTime().Compare(b.From.AsTime()) })
+	for _, hole := range all {
+		n := len(merged)
+		switch {
+		case n > 0 && merged[n-1].To == nil:
+		case n == 0, n < mostHoles && hole.From.AsTime().After(merged[n-1].To.AsTime()):
+			merged = append(merged, hole)
+		case hole.To == nil || hole.To.AsTime().After(merged[n-1].To.AsTime()):
+			merged[n-1] = &adminpb.Span{From: merged[n-1].From, To: hole.To}
+		}
+	}
+	return merged
+}
+
+// listPastLapses lists those that a stream's recorder could not report while they lasted.
+func listPastLapses(shown *adminpb.Recording, lapses []*adminpb.Span) {
+	for _, lapse := range lapses[:min(len(lapses), mostHoles)] {
+		if shown.Format == RTMP && lapse.To.AsTime().After(lapse.From.AsTime()) {
+			shown.Holes = WithHole(shown.Holes, proto.CloneOf(lapse))
+		}
 	}
 }
 

@@ -81,6 +81,25 @@ func TestAStreamListsEachTimeThatItWasOut(t *testing.T) {
 	}
 }
 
+func TestAStreamThatCameBackInAnOutageListsEachLapseOnce(t *testing.T) {
+	l := List{}.With(Start("id", "", &signalpb.StartRecording{Format: RTMP, SealedUrl: []byte("key")}))
+	l = l.With(l.Report(&adminpb.RecorderReport{Holder: 1}, 0))
+	report := &adminpb.RecorderReport{Holder: 1, Id: "id", Capturing: true}
+	l = l.With(l.Report(report, 0))
+	for i := range 2 * mostHoles {
+		from, to := timestampOf(time.Duration(10*i+10)*time.Second), timestampOf(time.Duration(10*i+15)*time.Second)
+		report.PastLapses = WithHole(report.PastLapses, &adminpb.Span{From: from, To: to})
+		l = l.With(l.Report(report, time.Hour))
+		holes := l[0].Shown.Holes
+		if len(holes) != min(i+1, mostHoles) || holes[0].To.Seconds != 15 || holes[len(holes)-1].To.Seconds != to.Seconds {
+			t.Fatalf("after %d lapses the holes are %v", i+1, holes)
+		}
+		if again := l.Report(report, time.Hour); again != nil {
+			t.Fatalf("the same report then makes %v", again)
+		}
+	}
+}
+
 func TestAStreamThatIsStoppedBeforeItsRecorderIsMissedHasAHole(t *testing.T) {
 	l := List{}.With(Start("id", "", &signalpb.StartRecording{Format: RTMP, SealedUrl: []byte("key")}))
 	l = l.With(l.Report(&adminpb.RecorderReport{Holder: 1}, 0))

@@ -42,6 +42,7 @@ func (l List) outcomeOf(report *adminpb.RecorderReport, now time.Duration) *logp
 	}
 	reported := l.Find(report.Id)
 	return change(reported, func(r *logpb.Recording) {
+		listPastLapses(r.Shown, report.PastLapses)
 		follow(r, report)
 		listLapse(r.Shown, reported.Shown.State, cmp.Or(report.Lapsed, timestampOf(now)))
 	})
