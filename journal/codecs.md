@@ -19,7 +19,7 @@ The price is that one old client keeps a whole room in VP8. At first every WHEP 
 **Resuming.** VP9 has picture ids, so it resumes after a crash by the same logged offsets as VP8. A VP9 frame names its references by those ids, so frames that a slot leaves out keep their gaps, where VP8's are closed.
 Chromium numbers its pictures straight on through a change of codec, so a packet's tag also tells the codec. Otherwise a crash just after a change could feed VP8 to a VP9 decoder.
 
-AV1 has no counters without the dependency descriptor, which takes LiveKit 1,500 lines. It is treated as H.264 is: no thinning, no padding, and a keyframe after a crash. A page of text is a third of VP8's, so that keyframe is cheap.
+AV1 has no counters without the dependency descriptor, which takes LiveKit 1,500 lines. It is treated as H.264 is: no thinning, no padding, and a keyframe after a crash. A page of text is a third of VP8's, so we took that keyframe for cheap. It is not, and screens [went back to VP8](bugs/4140-a-still-screen-in-av1.md).
 A viewer who needs frame trailers rules AV1 out, since a trailer would become part of the last OBU's length.
 
 ## Thumbnails

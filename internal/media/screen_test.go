@@ -295,6 +295,37 @@ func TestAPageThatACrashHasCutIsShownWithinTwoSeconds(t *testing.T) {
 	}
 }
 
+// libwebrtc keeps 2,048 packets by their sequence numbers, and drops them all if one falls on the cut frame's.
+func TestWhatFollowsACutPageKeepsClearOfItInABrowsersBuffer(t *testing.T) {
+	const buffer, sent = 2048, 250
+	for name, restFirst := range map[string]bool{"a keyframe": false, "the rest, and then a keyframe": true} {
+		for earlier := range 8 {
+			s := newStudio(t)
+			c, viewer := s.simulcast(signalpb.Source_SOURCE_SCREEN, 10), s.join(0, resumes)
+			viewer.watch(0, c.layers[0])
+			c.run(time.Duration(90+26*earlier) * frameInterval)
+			c.packets[0] = 300
+			page := c.shoot()[0]
+			c.send(page[:sent]...)
+			s.wait(10 * ms)
+			before := viewer.from(c.layers[0])
+			c.logged.Progress.CrashedUs, viewer.logged.Progress.CrashedUs = s.now.Microseconds(), s.now.Microseconds()
+			s.crash(10 * ms)
+			if restFirst {
+				c.send(page[sent:]...)
+			}
+			s.wait(100 * ms)
+			c.asked[0], c.packets[0] = true, 600
+			c.run(frameInterval)
+			after := viewer.from(c.layers[0])[len(before):]
+			onCutFrame := func(p *rtp.Packet) bool { return (before[len(before)-1].SequenceNumber-p.SequenceNumber)%buffer < sent }
+			if len(after) < 600 || slices.ContainsFunc(after, onCutFrame) {
+				t.Errorf("%s, in call %d: of %d packets, number %d falls on the cut frame", name, earlier, len(after), slices.IndexFunc(after, onCutFrame))
+			}
+		}
+	}
+}
+
 // Nothing may follow a screen's frame for a second, so no hole shows that its end is lost.
 func TestTheLostEndOfAScreensFrameIsAskedFor(t *testing.T) {
 	s := newStudio(t)

@@ -1,4 +1,4 @@
-# 1132. A shared screen returns late from a crash (open)
+# 1132. A shared screen returns late from a crash (narrowed)
 
 **Found by** a model that read the journal. [Bug 711](711-screens-after-a-crash.md) had left it.
 
@@ -39,6 +39,30 @@ By arithmetic that meets a sixth of cut pages, since a keyframe has about 300 pa
 
 **What stands in the way.** Even with none of the last three parts, a kill takes as long as a page does, plus the takeover. So 2 s needs a faster pace than the track's limit gives, or a smaller first picture.
 
-**Next to try.** A successor could begin a screen's slot just past the place where the last owner stopped, which it can tell from the viewer's report. That skips up to 2,047 indexes of its block, and needs the index scheme's review. The SDK could make the stream anew on purpose, and tell the successor by signalling that it has.
+## The fix for the SDK
 
-**Test.** `TestAPageThatACrashHasCutIsShownWithinTwoSeconds` is expected to fail. Its publisher finishes the cut frame, as one without the SDK does.
+The default is [VP8 again](4140-a-still-screen-in-av1.md). A whole page cannot be shown 2 s after a crash where it takes 2.3 s with none, so we built the smaller first picture after all.
+
+| Part | What it does |
+| --- | --- |
+| A *sketch* | When a crash has cut a frame, the SDK restarts the encoder at half the width. That keyframe has about 70 KB. Once it is encoded, the SDK goes back to the full size. It does the same if a keyframe of over 150 KB is made just after a crash, for a viewer who cannot resume |
+| A new capture | Chromium captures a still tab about once a second, but also whenever its track gains a reader. So the SDK adds one for an instant, before each of the two keyframes. Without that, two kills of four waited a second, and sent all of the cut frame meanwhile |
+| Room in the viewer's buffer | A screen's slot now always goes on just past the place where the last owner stopped, modulo 2,048. It did so only if it resumed, and then kept only 200 packets clear. That leaves up to 2,047 indexes of its block unused |
+
+`test/screen.measure.ts` now kills the worker once a fifth of a page has left. These are eight kills each, on three shared cores, with 80 ms added.
+
+| | First picture, ms | Full size, ms |
+| --- | --- | --- |
+| No fault, once in each call | | 2,832 and 3,025 |
+| No loss | 838, 1,030, 1,072, 1,460, 1,512, 1,617, 1,673, 1,789 | 1,919 to 4,204 |
+| 0.5% lost | 727, 758, 980, 1,739, 1,924, 1,948, **2,701, 3,245** | 1,897 to 4,772 |
+
+**Cost.** Small text cannot be read in the sketch, and the full page comes about half a second later than it would at best without one. A video element that takes its size from its picture shrinks for that time.
+
+**What failed.** A pause of 50 ms between the stop and the start gained nothing. A change of `contentHint` makes Chromium build the stream anew, which did no better than the new capture, and resets the sender's statistics.
+In VP9 and AV1 a restart did not always drop the queue, and AV1's sketch took 2.3 to 2.7 s.
+
+**Left.** A lossy link, AV1 and H.264, and presenters without the SDK. A page that is still being encoded at the crash is sent whole, and takes as long as with no fault.
+
+**Tests.** `sdk/js/test/screen.test.ts`, `gate/recent.test.ts`, and `TestWhatFollowsACutPageKeepsClearOfItInABrowsersBuffer`, which failed in 4 of its 16 calls.
+`TestAPageThatACrashHasCutIsShownWithinTwoSeconds` is still expected to fail. Its publisher finishes the cut frame, as one without the SDK does.

@@ -190,6 +190,9 @@ func (s *slot) resumeVideo(now time.Duration) (waits bool) {
 	unfit := !s.plays(l) || m.downlink.tight() || (quality{l.number, allTemporal}).above(s.cap)
 	if tooLate || startedAfresh || unfit {
 		s.pending = false
+		if t.screen() && l.next != 0 {
+			s.indexes.Media().Skip(s.toClearance(l))
+		}
 		return false
 	}
 	first, newest := l.at(l.oldest), l.at(l.next-1)
@@ -207,7 +210,8 @@ func (s *slot) resumeVideo(now time.Duration) (waits bool) {
 	if skipped <= (eagerSpan+resumeSpan)/shortestFrame || skipped > codec.PictureMask/2 || s.skewOf(g.offset, newest).Abs() > maxSkew {
 		return false
 	}
-	if behind := (l.oldest + uint64(from.sequence) + headroom - g.out) % packetBuffer; behind < clearance {
+	// A screen's frames are so long that it needs all of the buffer.
+	if behind := s.toClearance(l); behind < clearance || t.screen() {
 		g.out += behind
 	}
 	s.resume(g, first, now)
@@ -216,6 +220,11 @@ func (s *slot) resumeVideo(now time.Duration) (waits bool) {
 	// Feedback cannot wait for the end of a screen's large frame, so its publisher may have forgotten the start.
 	s.stuck = doubtful || t.screen() && !first.info.Start
 	return false
+}
+
+// toClearance returns how many indexes the slot must skip to be just past its last owner's in a browser's packet buffer.
+func (s *slot) toClearance(l *layer) uint64 {
+	return (l.oldest + uint64(s.mapping.sequence) + headroom - s.nextIndex()) % packetBuffer
 }
 
 // resumeAudio opens a pending slot at a talker's packet.

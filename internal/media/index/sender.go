@@ -349,6 +349,13 @@ func (s *Slot) sealRTCP(ssrc uint32, packet []byte) []byte {
 // Next is the lowest index above all that the stream has used.
 func (s *Stream) Next() uint64 { return s.next }
 
+// Skip leaves the stream's next indexes unused, unless it has no more than those.
+func (s *Stream) Skip(indexes uint64) {
+	if s.next+indexes < s.limit() {
+		s.window = startingAt(s.next + indexes)
+	}
+}
+
 // SSRC is the stream's number on the wire.
 func (s *Stream) SSRC() uint32 {
 	if s.kind == kindRTX {

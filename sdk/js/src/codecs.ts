@@ -29,10 +29,9 @@ export function supports(side: typeof RTCRtpSender | typeof RTCRtpReceiver, code
 const engine = () => /(Chrome|Firefox)\//.exec(navigator.userAgent)?.[1];
 
 /** The best codec to try for a track whose application has named none. See journal/codecs.md. */
-export function defaultCodec(source: Source, contentHint: string, encrypted: boolean): VideoCodec {
-  if (source === "camera" || contentHint === "motion") return "vp9";
-  // Only Chromium has AV1's tools for text, and no browser plays AV1 that is encrypted.
-  return engine() === "Chrome" && !encrypted ? "av1" : "vp8";
+export function defaultCodec(source: Source, contentHint: string): VideoCodec {
+  // Text takes a third of the bytes in AV1, but that cannot be resumed after a crash.
+  return source === "camera" || contentHint === "motion" ? "vp9" : "vp8";
 }
 
 /** The share of VP8's bits that gives the same picture at 180p, at 360p, and from 720p up. */

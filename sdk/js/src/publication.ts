@@ -1,5 +1,6 @@
 import { checkLiveTrack, checkType } from "./arguments.js";
 import { CodecChoice, hasCodec, ratesFor, setCodec } from "./codecs.js";
+import { captureNow, forceKeyframe, restart, sketched, sketchScale } from "./encoder.js";
 import { backOff, LanternError } from "./errors.js";
 import { Encryption, type Event, type Track } from "./gen/signalpb/room_pb.js";
 import { type Encoding, fitLayers, outgrows, planLayers, shrinkLowest } from "./layers.js";
@@ -36,32 +37,6 @@ const allLayers = 0b111;
 // A track fires no event when its size changes, as after `applyConstraints` or a turn of a phone.
 const sizeCheckMs = 500;
 
-/** A browser ignores a keyframe request from the network for 300 ms after the last, but not one from the page. */
-async function forceKeyframe(sender: RTCRtpSender, layers: readonly boolean[]): Promise<void> {
-  const parameters = sender.getParameters();
-  const sent = parameters.encodings.filter(({ active }) => active);
-  let understood = false;
-  await sender.setParameters(parameters, {
-    get encodingOptions() {
-      understood = true;
-      return parameters.encodings.map((each) => ({ keyFrame: layers[sent.indexOf(each)] ?? true }));
-    },
-  });
-  // Firefox does not read that option.
-  if (!understood) await restart(sender);
-}
-
-/** Stops a sender's layers and starts them again. The browser drops the packets that have yet to leave, and makes a keyframe. */
-async function restart(sender: RTCRtpSender): Promise<void> {
-  const parameters = sender.getParameters();
-  for (const on of [false, true]) {
-    const next = sender.getParameters();
-    for (const [layer, each] of next.encodings.entries())
-      each.active = on && !!parameters.encodings[layer]?.active;
-    await sender.setParameters(next);
-  }
-}
-
 interface OutletOwner {
   carrying(track: MediaStreamTrack): Outlet | undefined;
   forget(): void;
@@ -97,6 +72,7 @@ export class Outlet implements Publication {
   #awaitingSession: (() => void)[] = [];
   #demand = allLayers;
   #thumbnail = 0;
+  #sketching = false;
   #mutedInRoom = false;
   #telling: Promise<void> = Promise.resolve();
   #tuning: Promise<void> = Promise.resolve();
@@ -170,7 +146,7 @@ export class Outlet implements Publication {
         codecs,
         this.#layers,
         stereo,
-        (layers) => this.forceKeyframe(layers),
+        (wanted) => (wanted === "sketch" ? this.#sketch().catch(this.#report) : this.forceKeyframe(wanted)),
         this.source === "camera",
       )
       .then(() => {
@@ -263,10 +239,31 @@ export class Outlet implements Publication {
     this.#tune();
   }
 
-  /** Follows a crash. Its successor cannot resume H.264 or AV1. */
+  /** Follows a crash. Its successor cannot resume H.264 or AV1, and asks for a keyframe. A screen's is too large to make twice. */
   rescued(): void {
-    if (["h264", "av1"].includes(this.codec.sent)) this.forceKeyframe();
-    else this.#link?.peer.valve(this.#link.mid)?.rescued(this.source === "screen");
+    const screen = this.source === "screen";
+    if (!screen && ["h264", "av1"].includes(this.codec.sent)) this.forceKeyframe();
+    else this.#link?.peer.valve(this.#link.mid)?.rescued(screen);
+  }
+
+  /** Sends a screen anew: first small, since a dense page at full size takes about two seconds, and then whole. */
+  async #sketch(): Promise<void> {
+    if (!this.#link || this.stopped || this.#sketching) return;
+    const { peer, mid } = this.#link;
+    let made: Promise<void> | undefined;
+    this.#sketching = true;
+    try {
+      await peer.adjust(mid, async (sender) => {
+        await restart(sender, { scaleResolutionDownBy: sketchScale });
+        captureNow(sender);
+        made = sketched(sender);
+      });
+      await made;
+    } finally {
+      this.#sketching = false;
+      await this.#tune();
+      await peer.adjust(mid, async (sender) => captureNow(sender));
+    }
   }
 
   forceKeyframe(layers: readonly boolean[] = []): void {
@@ -346,7 +343,8 @@ export class Outlet implements Publication {
       // The largest layer that is sent also serves those who want a larger one.
       const wanted = index === layers.length - 1 ? this.#demand >> index : this.#demand & (1 << index);
       encoding.active = layer !== undefined && !this.muted && wanted !== 0;
-      encoding.scaleResolutionDownBy = (layer ?? this.#sending[index])?.scale ?? 1;
+      const { scale = 1 } = layer ?? this.#sending[index] ?? {};
+      encoding.scaleResolutionDownBy = this.#sketching ? sketchScale : scale;
       // Chromium holds a layer with no rate of its own to that of the others.
       encoding.maxFramerate = Math.min(
         this.limits.maxFramerate ?? mostFrames,

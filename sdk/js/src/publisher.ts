@@ -15,7 +15,7 @@ export interface PublishOptions extends SendLimits {
   source?: Source;
   /**
    * `vp9` and `av1` give way to `vp8` for as long as anybody in the room cannot play them.
-   * The default is `vp9` for a camera, and for a screen `av1` where that gains.
+   * The default is `vp9`, but `vp8` for a screen whose `contentHint` is not `motion`.
    */
   codec?: VideoCodec;
 }
@@ -60,7 +60,7 @@ export class Publisher {
       );
     if (source === "screen") track.contentHint ||= "detail";
     if (source === "screen_audio") track.contentHint ||= "music";
-    const codec = asked ?? earlier?.codec.best ?? defaultCodec(source, track.contentHint, this.encrypted);
+    const codec = asked ?? earlier?.codec.best ?? defaultCodec(source, track.contentHint);
     if (earlier && (earlier.source !== source || earlier.codec.best !== codec))
       throw new LanternError(
         "invalid",

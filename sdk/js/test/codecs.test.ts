@@ -1,4 +1,4 @@
-// Cameras are sent in VP9 and screens in AV1, unless somebody in the room cannot play those.
+// Cameras are sent in VP9, or in AV1 on request, unless somebody in the room cannot play that.
 import { existsSync } from "node:fs";
 import { expect, onTestFinished, test } from "vitest";
 import { type Engine, oldFirefox } from "./browsers.js";
@@ -66,20 +66,19 @@ test.each(["chromium", "firefox"] as const)("AV1 plays in %s through a drain and
   await expectWholePictures(bob);
 });
 
-test("a screen is sent in AV1, unless the call is encrypted", async () => {
-  for (const [keys, camera, screen] of [
-    [undefined, "VP9", "AV1"],
-    [[1], "VP9", "VP8"],
+test("a screen is sent in VP8, which a successor can resume, and a camera in VP9", async () => {
+  for (const [room, options] of [
+    ["plain screen", {}],
+    ["encrypted screen", { keys: [1] as number[] }],
   ] as const) {
-    const options = keys && { keys: [...keys] };
     const [ada, bob] = [
-      await join("chromium", `screen in ${screen}`, "ada", options),
-      await join("chromium", `screen in ${screen}`, "bob", options),
+      await join("chromium", room, "ada", options),
+      await join("chromium", room, "bob", options),
     ];
     await ada.publish({ ...smallCamera, source: "screen" });
-    await seesIn(bob, screen, "ada screen");
+    await seesIn(bob, "VP8", "ada screen");
     await bob.publish();
-    await seesIn(ada, camera, "bob camera");
+    await seesIn(ada, "VP9", "bob camera");
   }
 });
 

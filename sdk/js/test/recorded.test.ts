@@ -97,7 +97,8 @@ test.each([
     const ada = await Participant.join(rig, engine, room, "ada");
     onTestFinished(() => ada.leave());
     const plays = await playByWhep(room);
-    await ada.page.evaluate((camera) => probe.film(camera), { ...smallCamera, source });
+    const codec = source === "screen" ? better : undefined;
+    await ada.page.evaluate((camera) => probe.film(camera), { ...smallCamera, source, codec });
     await plays(better);
     const [programme, tracks] = [
       ["--layout", "single", "--height", "360"],

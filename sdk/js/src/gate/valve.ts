@@ -5,8 +5,9 @@ import type { Order } from "./worker.js";
 const askAgainMs = 500;
 let valves = 0;
 
-/** Asks for a keyframe on each layer that is being sent, smallest first, unless its entry is false. */
-export type KeyframeRequest = (layers: readonly boolean[]) => void;
+/** A keyframe on each layer that is being sent, smallest first, unless its entry is false. Or a small one of a screen, ahead of its whole one. */
+export type WantedKeyframe = readonly boolean[] | "sketch";
+export type KeyframeRequest = (wanted: WantedKeyframe) => void;
 
 /**
  * Valve drops a sender's encoded frames while it is shut, as it is at first. A sender with no track would send

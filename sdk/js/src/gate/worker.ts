@@ -14,7 +14,7 @@ import { takeTrailer } from "./origin.js";
 import type { Played } from "./played.js";
 import { Recent } from "./recent.js";
 import { isResumed, Pictures, Voices } from "./resumed.js";
-import { throughValve } from "./valve.js";
+import { throughValve, type WantedKeyframe } from "./valve.js";
 
 /** What the page sends: see the methods of GateThread. */
 export type Order =
@@ -189,8 +189,8 @@ scope.onmessage = ({ data: order }) => {
     }
     case "rescued": {
       const sender = senders.get(order.valve);
-      if (sender?.recent.needsKeyframe(order.screen, now))
-        sender.port.postMessage(sender.recent.justKeyed(now));
+      const wanted = sender?.recent.rescued(order.screen, now);
+      if (wanted) sender?.port.postMessage(wanted);
       break;
     }
     case "hushed":
@@ -244,7 +244,15 @@ function transform(transformer: Transformer): void {
   const valve = throughValve<Frame>(
     () => openValves.has(options.valve),
     () => options.port.postMessage([]),
-    (frame) => recent.note(isKey(frame), frame.data.byteLength, performance.now(), frame.getMetadata()),
+    (frame) => {
+      const tooSlow = recent.note(
+        isKey(frame),
+        frame.data.byteLength,
+        performance.now(),
+        frame.getMetadata(),
+      );
+      if (tooSlow) options.port.postMessage("sketch" satisfies WantedKeyframe);
+    },
   );
   const passed = readable.pipeThrough(valve);
   (options.cipher ? passed.pipeThrough(cipher.encrypter(options.cipher)) : passed)
