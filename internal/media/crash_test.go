@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/feedback"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // These links carry the lowest layer at half its frame rate.
@@ -154,5 +155,38 @@ func TestSomebodyWithNoMediaSoonHearsAnOwnerWhoseFirstFlightWasLost(t *testing.T
 	s.wait(60 * ms)
 	if reports != 1 {
 		t.Errorf("%d reports came in 60 ms", reports)
+	}
+}
+
+// Each crash moves a video slot on by 14,336 indexes, and a receiver can follow 32,767.
+func TestAnIdleSlotPlaysAfterAnyNumberOfCrashes(t *testing.T) {
+	for name, c := range map[string]struct {
+		transport func(*signalpb.Transport)
+		between   time.Duration
+	}{
+		"our own client":         {resumes, 2 * time.Second},
+		"in a quiet room":        {resumes, time.Minute},
+		"with no time to report": {resumes, 100 * ms},
+		"a standard player":      {player, 2 * time.Second},
+		"LiveKit's client":       {func(t *signalpb.Transport) { t.GatewayDtls, t.TalkerSlots = true, new(uint32(0)) }, 2 * time.Second},
+	} {
+		for crashes := range 8 {
+			s := newStudio(t)
+			camera, viewer := s.join(0).publish(vp8Camera), s.join(0, c.transport)
+			viewer.watch(0, camera)
+			camera.film(10)
+			viewer.watch(0, nil)
+			s.wait(time.Minute)
+			for range crashes {
+				s.crash(100 * ms)
+				s.wait(c.between)
+			}
+			s.checkpoint()
+			viewer.watch(0, camera)
+			camera.film(100)
+			if got := len(viewer.from(camera)); got != 110 {
+				t.Errorf("%s, after %d crashes: %d frames of 110 came", name, crashes, got)
+			}
+		}
 	}
 }

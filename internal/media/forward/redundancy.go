@@ -106,7 +106,7 @@ func (s *slot) echo(p *Packet, now time.Duration) {
 		return
 	}
 	spoken := g.layer.spoken
-	packet := append(m.out.header(uint8(m.transport.OpusPayloadType), g.stamp(spoken.Timestamp), p.Track), spoken.Data...)
+	packet := append(m.out.taggedHeader(uint8(m.transport.OpusPayloadType), g.stamp(spoken.Timestamp), p.Track, g.tag(m, p)), spoken.Data...)
 	s.insert(packet, now)
 }
 
