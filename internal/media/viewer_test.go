@@ -49,6 +49,9 @@ type inbound struct {
 	shown     time.Duration
 	newest    time.Duration // the capture of the last frame decoded, however late
 	asked     time.Duration
+	// repeated counts the frames that were older than the last, or were that one again.
+	repeated    int
+	newestLayer byte
 	// The last sender report's time and timestamp.
 	reported  time.Duration
 	timestamp uint32
@@ -171,7 +174,10 @@ func (p *peer) decode(s *inbound, at uint64) {
 			continue
 		}
 		captured := time.Duration(binary.BigEndian.Uint64(packet.Payload[capturedAt:]))
-		s.newest = captured
+		if captured < s.newest || captured == s.newest && packet.Payload[layerAt] == s.newestLayer {
+			s.repeated++
+		}
+		s.newest, s.newestLayer = captured, packet.Payload[layerAt]
 		s.place(packet.Timestamp, 90, captured)
 		if p.now-captured > deadline {
 			continue

@@ -63,7 +63,7 @@ func (s *slot) keyframe(l, current *layer, liveOnly bool, now time.Duration) *Pa
 	case l.track.screen() && l.putAway(key, s.member.receivesSince):
 	case l == current && (!s.stuck || key.Index == s.keyIndex || !l.sending()):
 	case (s.recovering(now) || s.movedLate) && key.Track == s.shown && key.Captured < s.captured+sameInstant: //mutant:entry-is-later
-	case current != nil && s.hasPassed(l, key):
+	case !s.mayReplay(current) && s.hasPassed(l, key):
 	default:
 		return key
 	}
@@ -73,12 +73,25 @@ func (s *slot) keyframe(l, current *layer, liveOnly bool, now time.Duration) *Pa
 // plays reports whether the viewer has the layer's present codec. If not, its publisher is about to change that.
 func (s *slot) plays(l *layer) bool { return media.Plays(s.member.transport, l.format.Codec) }
 
-// hasPassed reports that the slot has gone on to a later frame since a layer's keyframe came.
-// One that was behind when it came is still taken, or a layer that is always late could never be reached.
+// mayReplay reports that a slot with no picture may start from frames that it has sent before. A screen may make no other
+// keyframe. A change of SSRC has waited for one to have in hand, and its client drops what it has played.
+func (s *slot) mayReplay(current *layer) bool {
+	return current == nil && (s.track.screen() || s.packets == 0)
+}
+
+// hasPassed reports that the slot has sent all of a layer's keyframe, or gone on to a later frame since that was due.
+// One that was behind when it came in its turn is still taken, or a layer that is always late could never be reached.
 func (s *slot) hasPassed(l *layer, key *Packet) bool {
+	if key.Track != s.shown {
+		return false
+	}
+	if sameLayer := l == s.keyLayer || s.shows(l); sameLayer && key.Index < s.seen && s.captured >= key.Captured {
+		return s.captured > key.Captured || l.keyframeIsWhole()
+	}
 	newest := l.at(l.next - 1)
 	followed := newest != nil && newest.Timestamp != key.Timestamp
-	return followed && s.stamped > l.keyArrived && s.captured >= key.Captured+sameInstant
+	sentSince := l.keyOvertaken || s.stamped > l.keyArrived
+	return followed && sentSince && s.captured >= key.Captured+sameInstant
 }
 
 // recovering reports that a crash has lately brought the slot here. It then plays no instant twice.

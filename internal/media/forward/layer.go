@@ -68,7 +68,9 @@ type layer struct {
 	// The run's newest keyframe: its first packet's index, or 0, and its arrival.
 	key        uint64
 	keyArrived time.Duration
-	asked      time.Duration
+	// keyOvertaken says that later packets had come before that one.
+	keyOvertaken bool
+	asked        time.Duration
 	// askedUrgently says that the last request was urgent. If not, an urgent one need not wait its turn.
 	askedUrgently bool
 
@@ -155,13 +157,14 @@ func (l *layer) keep(p *Packet, now time.Duration) *Packet {
 	if l.next == 0 || p.Index < l.oldest {
 		l.oldest = p.Index
 	}
+	overtaken := p.Index < l.next
 	l.next = max(l.next, p.Index+1)
 	if p.Timestamp != l.frame {
 		l.frame, l.largest = p.Timestamp, 0
 	}
 	l.largest = max(l.largest, len(p.Payload))
 	if key := l.keyStart(kept); key > l.key && !p.played {
-		l.key, l.keyArrived, l.asks = key, now, 0
+		l.key, l.keyArrived, l.keyOvertaken, l.asks = key, now, overtaken, 0
 	}
 	return kept
 }
