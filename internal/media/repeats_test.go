@@ -112,7 +112,8 @@ func TestSoundThatGoesBackAtACrashIsMarkedAsResumed(t *testing.T) {
 						p.sounds[uint16(p.voice.index)], p.outbox = sound, append(p.outbox, sound)
 					}
 					out := p.outbox
-					if p.outbox = nil; !lost {
+					p.outbox = nil
+					if !lost {
 						p.send(out...)
 					}
 				}
