@@ -64,7 +64,9 @@ func (b burden) within(load float64) bool {
 
 // burdenOf counts what another cell has on its own worker only if that worker is among the chosen.
 func (p *Placer) burdenOf(chosen func(*worker) bool) (b burden) {
-	b.used, b.unmeasured = p.usedWithout(func(w *worker) bool { return w.borrowed() && !chosen(w) })
+	b.used, b.unmeasured = p.usedWithout(func(w *worker) bool {
+		return w.borrowed() && !chosen(w) //mutant:load-of-the-chosen
+	})
 	for _, w := range p.workers {
 		if chosen(w) {
 			b.capacity, b.workers = b.capacity.plus(w.capacity), b.workers+1

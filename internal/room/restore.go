@@ -74,11 +74,12 @@ func (s *State) guessDates() (savedUs, policyUs int64) {
 // It refuses with CODE_CONFLICT what the log has something later for, and with CODE_NOT_FOUND a room that is left out.
 func (s *State) restore(command *clusterpb.Command) (entries []*logpb.Entry) {
 	var refusal *signalpb.Error
+	keepsReadmissions := s.Version() >= version.RestoreDates //mutant:restore-own-log
 	switch m := command.Restore; {
 	case m.Saved != nil:
 		// A gateway of version 6 sends no basis, and asks only for rooms that are wanted.
 		entries, refusal = s.restoreSaved(cmp.Or(m.Basis, &clusterpb.RestoreBasis{TakenUs: m.TakenUs, Missing: true}), m.Saved)
-	case s.Version() < version.RestoreDates && m.LogId == s.LogID(): // It keeps no readmissions, so whatever it lacks may have been lifted.
+	case !keepsReadmissions && m.LogId == s.LogID(): // Whatever it lacks may have been lifted.
 		refusal = hasLater()
 	default:
 		entries, refusal = s.restoreRemovals(m.Removals)

@@ -45,6 +45,7 @@ var mutants = []mutant{
 	{"visitors have no say on links", TestAJamStaysInItsCell, "P6", edits{mutate.True("visitors-have-no-say")}},
 	{"visitors stand in for lost gateways", TestVisitorsConfirmTheLossOfAWholeCell, "P6", edits{mutate.False("visitors-stand-in")}},
 	{"a cell borrows what it has lost", TestACellThatLosesAllItsWorkersSpreadsItsRoomsOverTwoOthers, "P6", edits{mutate.False("borrow-when-short")}},
+	{"a returning worker takes its own cell's load along", TestWorkersAreReturnedToLendersAtTheTargetLoad, "cells", edits{mutate.Value("load-of-the-chosen", "false")}},
 	{"borrowed workers are returned", TestBorrowedWorkersAreReturnedByTheNextLeader, "cells", edits{mutate.False("return-loans")}},
 
 	// The log.
@@ -176,6 +177,10 @@ var mutants = []mutant{
 	{"a standby replaces only a log that has less", TestAStandbysCopyReplacesNoLogThatHasMore, "expectation", edits{mutate.Value("copy-is-later", "h.worker.heardLost")}},
 	{"an Assign tells of its commit", TestARoomThatIsYoungerThanTheLastHeartbeatIsHandedBack, "expectation", edits{mutate.Skip("assign-progress")}},
 
+	// Backups.
+	{"an old disk takes the removals of its own log's backup", TestRandomSchedulesOfBackups, "P1", edits{mutate.Value("restore-own-log", "false")}},
+	{"a restore undoes no later readmission", TestRandomSchedulesOfBackups, "P1", edits{mutate.False("restore-spares-readmitted")}},
+
 	// Usage.
 	{"a meter is read as it grows", TestAShortStayIsBilledWithinOnePercentThroughCrashes, "usage", edits{mutate.Statement("read-on-growth", "due := grown && false")}},
 	{"a total replaces what was counted", TestABillDoesNotDependOnHowItsOwnerEnded, "usage", edits{mutate.False("total-replaces")}},
@@ -202,7 +207,8 @@ var mutants = []mutant{
 	{"a first ceiling binds once proposed", TestAChangedSSRCsFirstCeilingCommitsUnheard, "P4|P5", edits{mutate.False("first-ceiling"), mutate.Zero("ceiling-never-falls")}},
 	{"a slot never goes back to an old SSRC", TestOwnerAfterOwnerChangesSSRCUnloggedAndDies, "P5", edits{mutate.False("rotate-past")}},
 	{"retransmissions use RTX", TestTakeoversThatAClientFollowsNeverChangeSSRC, "P4", edits{mutate.Value("rtx-stream", "${media-stream}"), mutate.Value("rtx-index", "${nacked-index}"), mutate.False("index-once")}},
-	{"owners share the store's clock", TestASuccessorThatStallsDiscardsWhatWasRelayed, "P5|P6", edits{mutate.Value("clock-offset", "3600e9")}},
+	{"owners share the store's clock", TestASuccessorThatStallsDiscardsWhatWasRelayed, "P5|P6", edits{mutate.Statement("clock-offset", "o.roomClock.Start(0, 3600e9)")}},
+	{"a room's clock is steered to its shard's", TestARoomsClockDoesNotDriftWithItsWorkers, "P5", edits{mutate.Skip("steer-clock")}},
 	{"a late Assign does not set the clock", TestAnAssignWaitsOutAStallWhileTheOldOwnerStillSends, "P5", edits{mutate.Zero("store-time")}},
 
 	// Standbys.

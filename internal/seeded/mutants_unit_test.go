@@ -16,6 +16,8 @@ var unitMutants = []struct {
 	edits           edits
 }{
 	{"a node's own disk counts only if the store has the same entries", "store", "TestANodeKeepsNoRoomFromALineageThatWasLost", edits{mutate.True("head-start-term")}},
+	{"a follower's clock is set back", "store", "TestAFollowersDriftIsNoLeapWhenItLeads", edits{mutate.Skip("follower-set-back")}},
+	{"a server's clock is set back", "store", "TestAServerWhoseClockHasGainedIsSetBack", edits{mutate.Skip("server-set-back")}},
 	{"a partition's packets leave within its turn", "media/plane", "TestAPartitionsPacketsLeaveBeforeAnotherLoopCanTakeIt", edits{mutate.Skip("flush-before-release")}},
 	{"a partition has one turn at a time", "media/plane", "TestCamerasThatComeOnLateAreServedByAllCores", edits{mutate.Statement("one-turn-at-a-time", "first = true")}},
 	{"a partition is its owner's until it starts", "media/plane", "TestNoLoopTakesAPartitionThatItsOwnerStillHas", edits{mutate.Skip("owners-turn")}},
@@ -168,6 +170,7 @@ var unitMutants = []struct {
 	{"parity goes between frames", "media", "TestOnlyADistantLossyViewerGetsParity", edits{mutate.False("parity-between-frames")}},
 	{"parity brings nothing back from a mute", "media", "TestParityBringsNothingBackFromAMute", edits{mutate.False("repair-within-run")}},
 	{"parity brings back no packet of an older epoch", "../client", "TestANewEpochsParityBringsNoOlderPacketBack", edits{mutate.False("parity-of-one-epoch")}},
+	{"a late route takes no SSRC back", "../client", "TestALateRouteTakesNoSSRCOutOfTheNextResume", edits{mutate.Value("ssrc-only-rises", "ssrc == s.newest")}},
 
 	// The silence gate.
 	{"a voice opens the gate at once", "media", "TestAMicrophoneThatHoldsOnlyNoiseIsNotForwardedAndLosesNoSyllable", edits{mutate.Statement("voice-opens-gate", "if g.Open($2) || $2%(100*time.Millisecond) == 0 { $ }")}},

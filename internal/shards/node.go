@@ -221,7 +221,7 @@ func (n *node) read(ctx context.Context, conn *link.Conn, said answer, tunnelled
 		// A worker has heartbeats of its own.
 		if m.GetLeaderHeartbeat() != nil && n.shard.set.cfg.Hello.GetWorker() == nil && time.Since(answered) >= answerGap {
 			answered = time.Now()
-			conn.Send(&clusterpb.ToStore{})
+			conn.Send(&clusterpb.ToStore{TimeUs: n.shard.reckoning()})
 		}
 	}
 }

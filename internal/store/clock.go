@@ -7,16 +7,22 @@ import (
 	"time"
 )
 
-// redialWait is how long after a node starts every running worker and gateway has dialled it.
-const redialWait = 300 * time.Millisecond
+const (
+	// redialWait is how long after a node starts every running worker and gateway has dialled it.
+	redialWait = 300 * time.Millisecond
+	// clockTolerance is how far a peer's copy of the clock may be ahead before it is told.
+	clockTolerance = time.Millisecond
+)
 
 // clock is this node's copy of the shard's clock, in microseconds since 1970.
 // It runs on the monotonic clock from the newest time that it has seen in a
-// batch, so it neither goes back nor leaps when the leader changes. Rooms' media
+// batch, less what the leader has found it to gain, so it neither goes back nor leaps when the leader changes. Rooms' media
 // timestamps follow it. Any goroutine may read it; one may change it.
 type clock struct {
 	origin time.Time
 	offset atomic.Int64
+	// ahead is how far the leader has last found it to be ahead, until that is taken off.
+	ahead atomic.Int64
 	// live means that the clock was set by a batch as it was committed, and
 	// not only by old ones from the disk.
 	live bool
@@ -39,6 +45,9 @@ func (c *clock) when(reading int64) time.Time {
 
 // raise makes sure that the clock shows at least a reading.
 func (c *clock) raise(now time.Time, reading int64) { c.offset.Add(max(reading-c.at(now), 0)) }
+
+// setBack takes off what the leader has found the clock to be ahead. Only a follower may, and a batch must then raise it.
+func (c *clock) setBack() { c.offset.Add(-c.ahead.Swap(0)) }
 
 // remember takes a peer's own reckoning of the shard's clock, or 0. Any goroutine may call it.
 func (c *clock) remember(now time.Time, reading int64) {

@@ -61,3 +61,56 @@ func TestShardClockRunsOnThroughARestartWithWallClocksAhead(t *testing.T) {
 		}
 	})
 }
+
+// keepClocks restarts the nodes, and returns each one's copy of the shard's clock.
+func (s *virtualShard) keepClocks() map[*localNode]*clock {
+	clocks := map[*localNode]*clock{}
+	for _, n := range s.all() {
+		n.stop()
+		started := make(chan *clock, 1)
+		n.cfg.onClock = func(c *clock) { started <- c }
+		s.start(n)
+		clocks[n] = <-started
+		s.awaitAll()
+	}
+	return clocks
+}
+
+func TestAFollowersDriftIsNoLeapWhenItLeads(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, 3, func(t *testing.T, s *virtualShard) {
+		clocks := s.keepClocks()
+		began, before := time.Now(), s.gateway.Time(0)
+		for _, n := range s.followers() {
+			clocks[n].offset.Add((5 * time.Second).Microseconds())
+		}
+		time.Sleep(2 * time.Second)
+		s.leader().stop()
+		var claim *logpb.Claim
+		s.populate(1, 1)
+		s.await("a claim", func() bool { claim = s.call(locate("later", true)).GetClaim(); return claim != nil })
+		if ahead := time.Duration(claim.GetTimeUs())*time.Microsecond - before - time.Since(began); ahead.Abs() > 50*time.Millisecond {
+			t.Errorf("the shard's clock leapt %v", ahead)
+		}
+	})
+}
+
+// The next leader would otherwise raise the shard's clock to that server's.
+func TestAServerWhoseClockHasGainedIsSetBack(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, 3, func(t *testing.T, s *virtualShard) {
+		clocks, worker := s.keepClocks(), s.populate(1, 1)[0]
+		leaders := clocks[s.leader()]
+		for range 3000 { // The leader's clock loses a tenth, which looks the same.
+			time.Sleep(10 * time.Millisecond)
+			leaders.offset.Add(-time.Millisecond.Microseconds())
+		}
+		time.Sleep(5 * time.Second)
+		now := time.Duration(leaders.at(time.Now())) * time.Microsecond
+		for role, reckoning := range map[string]time.Duration{"gateway": s.gateway.Time(0), "worker": worker.store.Time(0)} {
+			if ahead := reckoning - now; ahead.Abs() > 10*time.Millisecond {
+				t.Errorf("the %s is %v ahead", role, ahead)
+			}
+		}
+	})
+}

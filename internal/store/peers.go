@@ -190,6 +190,19 @@ func (ps *peers) reply(p *peer, clock int64, wait time.Duration) {
 	p.conn.SendWithin(heartbeatMessage(p.beat), wait)
 }
 
+// checkClock tells a peer if its reckoning of the shard's clock was ahead on arrival. Only a leader that commits may.
+func (ps *peers) checkClock(p *peer, reckoning, clock int64) {
+	ahead := reckoning - clock
+	if ahead < clockTolerance.Microseconds() {
+		return
+	}
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if ps.beat != nil && age(ps.beat, clock) < sendAfter {
+		p.conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_AheadUs{AheadUs: ahead}})
+	}
+}
+
 func age(beat *clusterpb.LeaderHeartbeat, clock int64) time.Duration {
 	return time.Duration(clock-beat.GetTimeUs()) * time.Microsecond
 }

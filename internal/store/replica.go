@@ -209,6 +209,7 @@ func (r *replica) catchUp(ctx context.Context) (applied bool, err error) {
 		case batch == nil:
 			return applied, err
 		}
+		r.clock.setBack() //mutant:follower-set-back
 		if err := r.apply(batch); err != nil {
 			return applied, err
 		}

@@ -18,8 +18,8 @@ const (
 	siblingRedial = 100 * time.Millisecond
 )
 
-// siblings keeps a link to each other node of the shard, for suspicion reports.
-// As writes to the log they would each cost a commit, and make the leader send
+// siblings keeps a link to each other node of the shard, for suspicion reports, and for the leader to check this node's clock.
+// As writes to the log, reports would each cost a commit, and make the leader send
 // its batches in flight again, just when a failure has it busiest.
 type siblings struct {
 	tunnels *tunnels
@@ -63,7 +63,7 @@ func (s *siblings) serve(ctx context.Context, name string) {
 		return
 	}
 	defer context.AfterFunc(ctx, conn.Close)()
-	nodeState := &s.tunnels.links.nodeState
+	nodeState, clock := &s.tunnels.links.nodeState, s.tunnels.links.clock
 	hello := &clusterpb.Hello{Version: version.Current, Node: s.tunnels.cfg.Name, Port: s.port, Store: nodeState.store.Load()}
 	conn.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Hello{Hello: hello}})
 	defer conn.Close()
@@ -74,7 +74,11 @@ func (s *siblings) serve(ctx context.Context, name string) {
 		if conn.Receive(&m) != nil || storeid.ID(nodeState.store.Load()).Conflicts(storeid.ID(m.GetNode().GetStore())) {
 			return
 		}
-		conn.Send(&clusterpb.ToStore{})
+		if ahead := m.GetAheadUs(); ahead > 0 {
+			clock.ahead.Store(ahead)
+			continue
+		}
+		conn.Send(&clusterpb.ToStore{TimeUs: clock.at(time.Now())})
 	}
 }
 

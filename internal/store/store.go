@@ -42,6 +42,8 @@ type Config struct {
 	retention time.Duration
 	// wallError lets tests set the node's wall clock wrong.
 	wallError time.Duration
+	// onClock gives tests the node's copy of the shard's clock.
+	onClock func(*clock)
 	// beforeLoad lets tests hold up a node that is about to load the rooms.
 	beforeLoad func(*replica)
 	// starvation lets tests keep the real machine out of the choice of a leader.
@@ -89,6 +91,9 @@ func Run(ctx context.Context, cfg Config) error {
 	n := &node{cfg: cfg, clock: newClock(), observer: newObserver()}
 	n.links = newLinks(n.observer, n.clock, cfg.Member.Witnesses)
 	n.clock.wallError = cfg.wallError
+	if cfg.onClock != nil {
+		cfg.onClock(n.clock)
+	}
 
 	// The links outlast the member, or this node would report that they all closed.
 	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))

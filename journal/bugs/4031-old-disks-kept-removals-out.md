@@ -11,3 +11,5 @@
 **Test.** `TestTheLaterOfARemovalAndAReadmissionWins` in `room`. The earlier `TestABackupsRemovalsHoldInAnyLogButTheirOwn` asserted the mistaken rule, and is gone.
 
 **Cost.** A readmission keeps its room's log for a day, as the removal would have.
+
+**Kept.** `seeded.TestRandomSchedulesOfBackups` draws removals, readmissions, old disks and restores of any backup, and tries each old token after each step. A mutant with this bug breaks P1 there.

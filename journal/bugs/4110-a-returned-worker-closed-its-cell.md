@@ -11,3 +11,5 @@
 **Test.** `seeded.TestWorkersAreReturnedToLendersAtTheTargetLoad`. The earlier test of returns had idle lenders.
 
 **Cost.** None that we measured. Nothing stored changes.
+
+**Kept.** A mutant with this bug fails that schedule.

@@ -227,6 +227,7 @@ type ToStore struct {
 	Call uint64 `protobuf:"varint,1,opt,name=call,proto3" json:"call,omitempty"`
 	// With a Hello or a last_leader_heartbeat: the shard's clock now, as the sender has
 	// kept it since that heartbeat; 0 if it has heard none. The shard's clock goes on from there.
+	// With no kind, it is the same, for the leader to check.
 	TimeUs int64 `protobuf:"varint,17,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	// With no kind: asks for a keepalive at once.
 	Ask bool `protobuf:"varint,21,opt,name=ask,proto3" json:"ask,omitempty"`
@@ -883,6 +884,7 @@ type FromStore struct {
 	//	*FromStore_Standbys
 	//	*FromStore_ShardList
 	//	*FromStore_Recall
+	//	*FromStore_AheadUs
 	Kind isFromStore_Kind `protobuf_oneof:"kind"`
 	// With a keepalive.
 	Node *NodeState `protobuf:"bytes,11,opt,name=node,proto3" json:"node,omitempty"`
@@ -1100,6 +1102,15 @@ func (x *FromStore) GetRecall() *Holding {
 	return nil
 }
 
+func (x *FromStore) GetAheadUs() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*FromStore_AheadUs); ok {
+			return x.AheadUs
+		}
+	}
+	return 0
+}
+
 func (x *FromStore) GetNode() *NodeState {
 	if x != nil {
 		return x.Node
@@ -1198,6 +1209,11 @@ type FromStore_Recall struct {
 	Recall *Holding `protobuf:"bytes,200,opt,name=recall,proto3,oneof"`
 }
 
+type FromStore_AheadUs struct {
+	// The leader's answer to a time_us that was ahead of its own clock on arrival. No delay can cause that.
+	AheadUs int64 `protobuf:"varint,1020,opt,name=ahead_us,json=aheadUs,proto3,oneof"`
+}
+
 func (*FromStore_LeaderHeartbeat) isFromStore_Kind() {}
 
 func (*FromStore_Assign) isFromStore_Kind() {}
@@ -1235,6 +1251,8 @@ func (*FromStore_Standbys) isFromStore_Kind() {}
 func (*FromStore_ShardList) isFromStore_Kind() {}
 
 func (*FromStore_Recall) isFromStore_Kind() {}
+
+func (*FromStore_AheadUs) isFromStore_Kind() {}
 
 // Standing is what a shard's leader makes of a worker or a gateway. It follows a Sync and each change, and holds until the next.
 type Standing struct {
@@ -5258,7 +5276,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05route\x18\x02 \x01(\x04R\x05route\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"expires_us\x18\x04 \x01(\x03R\texpiresUs\"\xbc\b\n" +
+	"expires_us\x18\x04 \x01(\x03R\texpiresUs\"\xda\b\n" +
 	"\tFromStore\x12M\n" +
 	"\x10leader_heartbeat\x18\x01 \x01(\v2 .lantern.cluster.LeaderHeartbeatH\x00R\x0fleaderHeartbeat\x121\n" +
 	"\x06assign\x18\x02 \x01(\v2\x17.lantern.cluster.AssignH\x00R\x06assign\x121\n" +
@@ -5281,7 +5299,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\bstandbys\x18! \x01(\v2\x19.lantern.cluster.StandbysH\x00R\bstandbys\x127\n" +
 	"\n" +
 	"shard_list\x18d \x01(\v2\x16.lantern.log.ShardListH\x00R\tshardList\x123\n" +
-	"\x06recall\x18\xc8\x01 \x01(\v2\x18.lantern.cluster.HoldingH\x00R\x06recall\x12.\n" +
+	"\x06recall\x18\xc8\x01 \x01(\v2\x18.lantern.cluster.HoldingH\x00R\x06recall\x12\x1c\n" +
+	"\bahead_us\x18\xfc\a \x01(\x03H\x00R\aaheadUs\x12.\n" +
 	"\x04node\x18\v \x01(\v2\x1a.lantern.cluster.NodeStateR\x04node\x12'\n" +
 	"\x0frefuses_process\x18\f \x01(\bR\x0erefusesProcessB\x06\n" +
 	"\x04kindJ\x04\b\x0e\x10\x0f\"\x9a\x03\n" +
@@ -5891,6 +5910,7 @@ func file_clusterpb_store_proto_init() {
 		(*FromStore_Standbys)(nil),
 		(*FromStore_ShardList)(nil),
 		(*FromStore_Recall)(nil),
+		(*FromStore_AheadUs)(nil),
 	}
 	file_clusterpb_store_proto_msgTypes[25].OneofWrappers = []any{}
 	file_clusterpb_store_proto_msgTypes[34].OneofWrappers = []any{}

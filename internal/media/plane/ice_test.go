@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/media/ice"
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/roomclock"
 	"github.com/lanternwork/lantern/internal/udp"
 )
 
@@ -99,7 +100,7 @@ func TestAnEarlierOwnersClientIsNotNominatedWithoutKeys(t *testing.T) {
 	now := time.Hour
 	plane := New(func() time.Duration { return now }, nil, testKeys{})
 	l := addLoop(plane, socket)
-	room := plane.NewRoom(RoomConfig{Owner: bareOwner{actor.NewMailbox[Event]()}, Epoch: 2, Settings: index.DefaultSettings, Log: slog.Default()})
+	room := plane.NewRoom(RoomConfig{Clock: new(roomclock.Clock), Owner: bareOwner{actor.NewMailbox[Event]()}, Epoch: 2, Settings: index.DefaultSettings, Log: slog.Default()})
 	h := room.Connect(1, "ada", newTransport())
 	room.Start()
 	for _, epoch := range []uint64{1, 2} {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/roomclock"
 	"github.com/lanternwork/lantern/internal/udp"
 )
 
@@ -27,7 +28,7 @@ func (bareOwner) StoreUp() bool    { return true }
 
 // bareRoom returns a room whose owner never runs, and its first partition.
 func bareRoom(p *Plane) (*Room, *partition) {
-	r := p.NewRoom(RoomConfig{Owner: bareOwner{actor.NewMailbox[Event]()}, Epoch: 1, Settings: index.DefaultSettings, Log: slog.Default()})
+	r := p.NewRoom(RoomConfig{Clock: new(roomclock.Clock), Owner: bareOwner{actor.NewMailbox[Event]()}, Epoch: 1, Settings: index.DefaultSettings, Log: slog.Default()})
 	return r, r.spread().partition
 }
 

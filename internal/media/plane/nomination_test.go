@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/media/ice"
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/roomclock"
 	"github.com/lanternwork/lantern/internal/udp"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -78,7 +79,7 @@ func (s *successor) run(length time.Duration, input []udp.Datagram) {
 }
 
 func (s *successor) takeOver(lossy bool) *Peer {
-	room := s.NewRoom(RoomConfig{Owner: bareOwner{actor.NewMailbox[Event]()}, Epoch: 2, Settings: index.DefaultSettings, Log: slog.Default()})
+	room := s.NewRoom(RoomConfig{Clock: new(roomclock.Clock), Owner: bareOwner{actor.NewMailbox[Event]()}, Epoch: 2, Settings: index.DefaultSettings, Log: slog.Default()})
 	h := room.Connect(1, "ada", ada)
 	room.Publish(&signalpb.Track{Id: 1, Participant: 1, Mid: "0", Codec: signalpb.Codec_CODEC_VP8, Layers: []*signalpb.Layer{{Ssrc: 7}}})
 	slots := index.Initial(index.DefaultSettings(), 1, 0)

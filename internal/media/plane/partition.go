@@ -51,6 +51,8 @@ type partition struct {
 	checkpointedAfter time.Duration
 	// clock is the worker's, stall the end of the last one that it has dealt with, and ticked the last tick.
 	clock, stall, ticked time.Duration
+	// roomTime is the room's clock at that time.
+	roomTime time.Duration
 	// traffic is what totals has yet to be told of.
 	traffic Traffic
 	gauge   gauge
@@ -89,7 +91,7 @@ type partition struct {
 func newPartition(r *Room, at *placement) *partition {
 	now := r.plane.now()
 	part := &partition{
-		RoomConfig: r.config, plane: r.plane, totals: &r.totals, handle: at, arrived: now, clock: now,
+		RoomConfig: r.config, plane: r.plane, totals: &r.totals, handle: at, arrived: now, clock: now, roomTime: r.config.Clock.At(now),
 		burden: &burden{}, checksDue: never, peers: map[uint32]*peer{}, byID: map[ice.ID]*peer{},
 	}
 	part.media = forward.NewRoom(part, r.config.Settings(), r.config.Epoch, part.now())
@@ -99,7 +101,7 @@ func newPartition(r *Room, at *placement) *partition {
 	return part
 }
 
-func (part *partition) now() time.Duration { return part.clock + part.Offset }
+func (part *partition) now() time.Duration { return part.roomTime }
 
 // start is the last that the owner does with the partition itself.
 func (part *partition) start() {

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/roomclock"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -20,8 +21,8 @@ import (
 type RoomConfig struct {
 	Owner Owner
 	Epoch uint64
-	// Offset takes the worker's clock to the room's.
-	Offset time.Duration
+	// Clock is the room's, which its owner steers.
+	Clock *roomclock.Clock
 	// Settings is called on the owner's goroutine, and only while the room has people.
 	Settings func() *logpb.Settings
 	Log      *slog.Logger
@@ -54,7 +55,7 @@ func (p *Plane) NewRoom(config RoomConfig) *Room {
 	return &Room{plane: p, config: config, tracks: map[uint32]published{}}
 }
 
-func (r *Room) now() time.Duration { return r.plane.now() + r.config.Offset }
+func (r *Room) now() time.Duration { return r.config.Clock.At(r.plane.now()) }
 
 // Partitions returns how many the room has.
 func (r *Room) Partitions() int { return len(r.placements) }

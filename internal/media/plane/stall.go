@@ -56,6 +56,7 @@ func (l *Loop) advance() {
 // catchUp gives a partition its loop's time. After a stall it waits to hear from each client afresh, or for a checkpoint to commit.
 func (part *partition) catchUp() {
 	part.clock = part.loop.now
+	part.roomTime = max(part.roomTime, part.Clock.At(part.clock)) // A loop may read its time just before the owner steers.
 	if part.stall >= part.loop.stall {
 		return
 	}

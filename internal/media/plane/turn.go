@@ -141,7 +141,7 @@ func (l *Loop) forward(t ticket) {
 	}
 	part.flush(t.packets)
 	part.noteLag(l.waited(t.since))
-	part.tickDue.set(min(part.due()-part.Offset, part.checksDue))
+	part.tickDue.set(min(part.clock+part.due()-part.roomTime, part.checksDue))
 	part.weigh()
 }
 

@@ -80,7 +80,7 @@ func New(host *Host, shard int, assign *clusterpb.Assign, prepared *Preparation)
 	o.retention = &retention{ownership: shared, journal: o.journal}
 	o.webhooks = &webhooks{ownership: shared, journal: o.journal}
 	o.media = host.Plane.NewRoom(plane.RoomConfig{
-		Owner: o, Epoch: o.epoch, Offset: o.offset, Log: o.log, Settings: func() *logpb.Settings { return o.state.Settings() },
+		Owner: o, Epoch: o.epoch, Clock: &o.roomClock, Log: o.log, Settings: func() *logpb.Settings { return o.state.Settings() },
 	})
 	o.audience = &audience{ownership: shared, journal: o.journal, retention: o.retention, people: o.people, sessions: map[*Session]bool{}}
 	o.talkers = &talkers{ownership: shared, people: o.people, audience: o.audience}

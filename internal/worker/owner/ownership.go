@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/roomclock"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -52,16 +53,15 @@ const (
 // ownership is what all parts of an owner share: which room and epoch this is, its phase, and its clocks.
 type ownership struct {
 	// Any goroutine may use these, and the methods that need no others.
-	host  *Host
-	name  string
-	shard int
-	epoch uint64
-	claim *logpb.Claim
-	log   *slog.Logger
-	inbox *actor.Mailbox[func()]
-	// offset takes the worker's clock to the room's.
-	offset  time.Duration
-	revoked atomic.Bool
+	host      *Host
+	name      string
+	shard     int
+	epoch     uint64
+	claim     *logpb.Claim
+	log       *slog.Logger
+	inbox     *actor.Mailbox[func()]
+	roomClock roomclock.Clock
+	revoked   atomic.Bool
 	// turns counts the owner's steps.
 	turns atomic.Uint64
 
@@ -87,16 +87,17 @@ func newOwnership(host *Host, shard int, assign *clusterpb.Assign) *ownership {
 		time.Duration(assign.TimeUs)*time.Microsecond,
 		host.Store.Time(shard), //mutant:store-time
 	)
-	return &ownership{
+	o := &ownership{
 		host: host, name: name, shard: shard, epoch: claim.Epoch, claim: claim,
 		log: slog.With("room", name, "epoch", claim.Epoch), inbox: actor.NewMailbox[func()](),
-		offset: now - host.Now(), //mutant:clock-offset
-		since:  now, ticked: now, due: now + firstTick - host.Now()%tickGrid,
+		since: now, ticked: now, due: now + firstTick - host.Now()%tickGrid,
 	}
+	o.roomClock.Start(host.Now(), now) //mutant:clock-offset
+	return o
 }
 
 // clock is the room's time. It comes from the store, so owners agree on it.
-func (o *ownership) clock() time.Duration { return o.host.Now() + o.offset }
+func (o *ownership) clock() time.Duration { return o.roomClock.At(o.host.Now()) }
 
 func (o *ownership) Post(task func()) { o.inbox.Post(task) }
 
@@ -121,6 +122,7 @@ func (o *ownership) tickWithin(wait time.Duration) { o.due = min(o.due, o.clock(
 
 // startTick moves the clocks on, and returns the time.
 func (o *ownership) startTick() time.Duration {
+	o.roomClock.Steer(o.host.Now(), o.host.Store.Time(o.shard)) //mutant:steer-clock
 	now := o.clock()
 	if o.storeUp() { //mutant:timeouts-stop
 		// A long step is a stall, in which nobody could have come back.

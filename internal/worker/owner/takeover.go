@@ -77,14 +77,16 @@ func (o *Owner) restore(keyring *keyring, drained bool) {
 
 // arrival says how the room has come here.
 func (o *Owner) arrival() plane.Takeover {
-	outages, started, now := &o.host.outages[o.shard], o.state.Started()-o.offset, o.host.Now()
+	now := o.host.Now()
+	offset := o.roomClock.Offset(now)
+	outages, started := &o.host.outages[o.shard], o.state.Started()-offset
 	arrival := plane.Takeover{Claimed: claimedAt(o.claim), Proof: o.transports.proof, AfterOutage: outages.met(started, now)}
 	if arrival.Proof != nil {
-		crashed := arrival.Claimed - time.Duration(o.claim.SilenceUs)*time.Microsecond - o.offset
+		crashed := arrival.Claimed - time.Duration(o.claim.SilenceUs)*time.Microsecond - offset
 		known := o.claim.SilenceUs != 0 && o.claim.OutageUs == 0
 		// The last owner may have changed SSRCs at its own takeover, for an outage that only it knew of.
 		lastTakeover := o.state.CrashBefore()
-		unlogged := lastTakeover != 0 && crashed < lastTakeover-o.offset+checkpointSpan
+		unlogged := lastTakeover != 0 && crashed < lastTakeover-offset+checkpointSpan
 		arrival.Uninformed = unlogged || outages.mayHaveMissed(started, crashed, known, now)
 	}
 	return arrival
