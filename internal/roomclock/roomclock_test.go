@@ -8,11 +8,11 @@ import (
 const epoch = 1e9 * time.Second
 
 func TestAClockStaysWithItsShardsThroughADayOfDrift(t *testing.T) {
-	for _, ppm := range []time.Duration{-400, -20, 0, 20, 400} {
+	for _, ppm := range []int64{-400, -20, 0, 20, 400} {
 		var c Clock
 		c.Start(0, epoch)
 		for now := time.Second; now < 24*time.Hour; now += time.Second {
-			shard := epoch + now + now/1e6*ppm
+			shard := epoch + now + time.Duration(now.Milliseconds()*ppm)
 			if apart := c.At(now) - shard; apart.Abs() > tolerance+time.Millisecond {
 				t.Fatalf("at %d ppm it is %v ahead after %v", ppm, apart, now)
 			}

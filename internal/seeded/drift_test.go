@@ -11,9 +11,9 @@ import (
 )
 
 // gain makes a worker's monotonic clock run fast or slow from now on.
-func (sw *Worker) gain(ppm time.Duration) {
+func (sw *Worker) gain(ppm int64) {
 	steady, began := sw.Now, sw.Now()
-	sw.Now = func() time.Duration { return steady() + (steady()-began)*ppm/1e6 }
+	sw.Now = func() time.Duration { return steady() + time.Duration(int64(steady()-began)*ppm/1e6) }
 }
 
 // requireRoomOnTime compares the date of a change with the shard's clock, from which a successor would start.
@@ -29,7 +29,7 @@ func (d *desk) requireRoomOnTime() {
 
 func TestARoomsClockDoesNotDriftWithItsWorkers(t *testing.T) {
 	t.Parallel()
-	for _, ppm := range []time.Duration{-400, 400} {
+	for _, ppm := range []int64{-400, 400} {
 		d := newDesk()
 		d.arrive(d.asking("ada"))
 		d.owner().gain(ppm)
