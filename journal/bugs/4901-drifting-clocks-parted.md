@@ -14,7 +14,7 @@
 
 **Fix.** The leader tells any server or node whose copy is ahead, and an owner steers its room's clock to the shard's. [The journal](../clock-drift.md) has the options.
 
-**Tests.** `store.TestAFollowersDriftIsNoLeapWhenItLeads`, `store.TestAServerWhoseClockHasGainedIsSetBack` and `seeded.TestARoomsClockDoesNotDriftWithItsWorkers` each fail without their rule, as mutants show.
+**Tests.** `store.TestAFollowersDriftIsNoLeapWhenItLeads`, `store.TestAServerWhoseClockHasGainedIsSetBack` and `seeded.TestARoomsClockDoesNotDriftWithItsWorkers` each fail without their rule, as mutants show. The finder's first two scenes now have no gap and right bills (one run each).
 
 **Cost.** A heartbeat or keepalive to the store is 9 bytes longer. A partition's turn reads one more pointer. Nothing stored changes.
 
