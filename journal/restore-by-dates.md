@@ -14,7 +14,7 @@ The store, the owner and the gateway each guessed why something of a backup was 
 | Saved settings | When a caller last set them, even to the same values. Restored ones keep their backup's date |
 | A deletion | Its tombstone's expiry less 7 days, and in a log its entry's time |
 | A meeting's policy | When somebody last set it |
-| A removal or a readmission | Its cutoff, which is on the app's clock |
+| A removal or a readmission | Its cutoff, which is on the app's clock. A readmission also wins by [its own date](bugs/4883-wrong-clocks-in-a-restore.md) |
 
 A shard that began on empty disks may have a new clock, so whatever a caller has written since the start of that era wins too.
 

@@ -83,8 +83,8 @@ func (c *client) leaveRoom(r *localRoom, beacon *signalpb.Goodbye) {
 // askToLeave returns when the participant has left.
 func (c *client) askToLeave(r *localRoom) {
 	for left, over := goodbyeTimeout, false; left > 0; {
-		r.do(func(time.Time, *session.Room) {
-			over = c.session.AskToLeave()
+		r.do(func(now time.Time, _ *session.Room) {
+			over = c.session.AskToLeave(now)
 			if r.Store().Outage == nil {
 				left -= goodbyeRetry
 			}

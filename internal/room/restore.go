@@ -34,7 +34,7 @@ func (s *State) DatedSaved() *logpb.Saved {
 	return dated
 }
 
-// LogID tells the log from others of its name, for a restore in version 6.
+// LogID tells the log from others of its name, for a restore.
 func (s *State) LogID() int64 { return s.history().GetSinceUs() }
 
 // trackDates keeps what a restore compares with its backup. It takes each entry before that has moved the timeline's Configured.
@@ -46,6 +46,7 @@ func (s *State) trackDates(entry *logpb.Entry) {
 	switch {
 	case entry.GetOpened() != nil:
 		t.SavedUs, t.PolicyUs = s.guessDates()
+		s.readmissionsSinceUs = cmp.Or(s.readmissionsSinceUs, entry.TimeUs)
 	case entry.Saving != nil || entry.ConfirmsSaved:
 		t.SavedUs, t.Restored = cmp.Or(entry.BackupTakenUs, entry.TimeUs), entry.BackupTakenUs != 0
 	}
@@ -82,13 +83,19 @@ func (s *State) restore(command *clusterpb.Command) (entries []*logpb.Entry) {
 	case !keepsReadmissions && m.LogId == s.LogID(): // Whatever it lacks may have been lifted.
 		refusal = hasLater()
 	default:
-		entries, refusal = s.restoreRemovals(m.Removals)
+		entries, refusal = s.restoreRemovals(m)
 	}
 	if refusal != nil {
 		entries = []*logpb.Entry{{Event: Rejection(refusal)}}
 	}
 	entries[len(entries)-1].Command = command.Id
 	return entries
+}
+
+// hasSeen reports that the log has had a backup's removal, at a time when its lifting would have left no record.
+func (s *State) hasSeen(backup *clusterpb.RestoreLog, removal *logpb.Removal) bool {
+	nothingIsLost := backup.Basis != nil && backup.Basis.LostUs == 0
+	return nothingIsLost && backup.LogId == s.LogID() && joining.DateOf(removal) < s.readmissionsSinceUs
 }
 
 func hasLater() *signalpb.Error {
@@ -136,11 +143,11 @@ func (s *State) restoreSaved(basis *clusterpb.RestoreBasis, saved *logpb.Saved) 
 
 // restoreRemovals also puts out anybody who has come with a token that one of them bars.
 // That makes a removal which is dated now, so the backup's come last, and replace it.
-func (s *State) restoreRemovals(removals []*logpb.Removal) (entries []*logpb.Entry, refusal *signalpb.Error) {
+func (s *State) restoreRemovals(backup *clusterpb.RestoreLog) (entries []*logpb.Entry, refusal *signalpb.Error) {
 	restored, count := new(logpb.Removals), len(s.Removed())
-	for _, removal := range removals {
+	for _, removal := range backup.Removals {
 		identity := removal.Identity
-		if !restoring.TakesRemoval(removal, cmp.Or(s.Removal(identity), s.Readmission(identity))) {
+		if s.hasSeen(backup, removal) || !restoring.TakesRemoval(backup.Basis, removal, s.Removal(identity), s.Readmission(identity)) {
 			continue
 		}
 		if s.Removal(identity) == nil {

@@ -230,13 +230,42 @@ func TestAnOlderBackupLosesToALaterOneThatChangedNothing(t *testing.T) {
 	}
 }
 
-// The last release keeps nothing of a readmission, so the log is just like one that has lost the removal.
-func TestARestoreUndoesNoReadmissionFromBeforeTheUpgrade(t *testing.T) {
-	knownbug.Expect(t, "she is barred again")
+// readmitBeforeTheUpgrade returns a log of which the last release has kept nothing of a readmission, and a restore from before that.
+func readmitBeforeTheUpgrade() (*datedRoom, *clusterpb.RestoreLog) {
 	r := newDatedRoom(version.Previous, nil)
-	removal := r.remove("eve")
+	backup := &clusterpb.RestoreLog{Removals: []*logpb.Removal{r.remove("eve")}, LogId: r.LogID(), Basis: r.backUp()}
 	r.readmit("eve")
 	r.add(r.Raise(Version))
+	return r, backup
+}
+
+func TestARestoreToASoundClusterUndoesNoReadmissionFromBeforeTheUpgrade(t *testing.T) {
+	r, backup := readmitBeforeTheUpgrade()
+	backup.Basis = &clusterpb.RestoreBasis{TakenUs: backup.Basis.TakenUs, Missing: true}
+	if r.command(&clusterpb.Command{Restore: backup}); r.Removal("eve") != nil {
+		t.Error("she is barred again")
+	}
+}
+
+// The store may have lost commits since, and the log is just like one that has lost the removal.
+func TestARestoreUndoesNoReadmissionFromBeforeTheUpgrade(t *testing.T) {
+	knownbug.Expect(t, "she is barred again")
+	r, backup := readmitBeforeTheUpgrade()
+	if r.command(&clusterpb.Command{Restore: backup}); r.Removal("eve") != nil {
+		t.Error("she is barred again")
+	}
+}
+
+// The lost part of the log had seen that the app's clock is ahead, and dated a removal's cutoff by that.
+func TestAReadmissionOutranksAnEarlierRemovalWhoseCutoffIsAhead(t *testing.T) {
+	r := newDatedRoom(Version, nil)
+	r.remove("eve")
+	lost := &datedRoom{State: Restore(proto.CloneOf(r.Snapshot())), now: r.now}
+	joined := &signalpb.Event{Kind: &signalpb.Event_Joined{Joined: &signalpb.Participant{Id: 1, Identity: "ada"}}}
+	lost.add(&logpb.Entry{Event: joined, Detail: &logpb.Entry_Credentials{Credentials: &logpb.Credentials{IssuedUs: (r.now + time.Minute + 25*time.Second).Microseconds()}}})
+	removal := lost.remove("eve")
+	r.now = lost.now + 10*time.Second - time.Minute
+	r.readmit("eve")
 	r.restoreRemovals(removal)
 	if r.Removal("eve") != nil {
 		t.Error("she is barred again")

@@ -60,8 +60,9 @@ type State struct {
 	expectedSize uint32
 	// timeline is nil before version.Timeline.
 	timeline *logpb.Timeline
-	// lastSummaries are as in logpb.State.
-	lastSummaries []*signalpb.Summary
+	// These are as in logpb.State.
+	lastSummaries       []*signalpb.Summary
+	readmissionsSinceUs int64
 	// putOut is what PutOut returns.
 	putOut []*logpb.Member
 	// measure is nil unless the state is an owner's.
@@ -88,7 +89,7 @@ func Restore(from *logpb.State) *State {
 		Meetings: epochs.Restore(from),
 		position: from.Position, settings: from.Settings, lastID: from.LastId,
 		metadata: from.Metadata, notified: from.Notified, webhooksLost: from.WebhooksLost, keepsLosses: from.KeepsLosses,
-		budgetUntilUs: from.BudgetUntilUs, lastSummaries: from.LastSummaries, idFloors: from.IdFloors,
+		budgetUntilUs: from.BudgetUntilUs, lastSummaries: from.LastSummaries, idFloors: from.IdFloors, readmissionsSinceUs: from.ReadmissionsSinceUs,
 		tenures: from.Tenures, recordings: slices.Clone(from.Recordings),
 		saved: from.Saved, visitedUs: from.VisitedUs, emptyS: from.EmptyS, temporary: from.Temporary, expectedSize: from.ExpectedSize, timeline: proto.CloneOf(from.Timeline),
 		boundary: boundary{from.BoundaryAt, from.BoundaryUs},
@@ -134,7 +135,7 @@ func (s *State) Snapshot() *logpb.State {
 		Lineage: s.custody.lineage, Unvouched: s.custody.unvouched, Breaks: s.custody.breaks, Predecessors: s.predecessors,
 		BudgetUntilUs: s.budgetUntilUs, Tenures: s.tenures, Members: s.Members(), Tracks: s.Tracks(), Recordings: s.recordings,
 	}
-	snapshot.Agents, snapshot.LastSummaries = s.agents.Snapshot(), s.lastSummaries
+	snapshot.Agents, snapshot.LastSummaries, snapshot.ReadmissionsSinceUs = s.agents.Snapshot(), s.lastSummaries, s.readmissionsSinceUs
 	s.Meetings.SaveTo(snapshot)
 	s.Entrance.SaveTo(snapshot)
 	return snapshot

@@ -69,7 +69,7 @@ func fence(t *Table, header Header, era uint32, time int64, lineage uint64) []by
 	}
 	if era != t.header.Era {
 		era = max(era, uint32(t.header.Floor>>generationShift)+1)
-		d.Header.Era, d.Header.Floor = era, uint64(era)<<generationShift
+		d.Header.Era, d.Header.EraBegan, d.Header.Floor = era, d.Header.Time, uint64(era)<<generationShift
 		d.Header.NoticeOwed, d.Header.Founded = true, t.header.Era == 0
 		if t.SavedCount() > 0 { //mutant:era-keeps-saved
 			d.format = newEraFormat

@@ -99,6 +99,8 @@ type Header struct {
 	Reserve Reserve
 	// Silent has the owners that were not known to run at Time. It is stored from version.RunningTotals on.
 	Silent []LastRan
+	// EraBegan is the Time of the era's first batch. It is stored from version.RestoreDates on, and is 0 for an earlier era.
+	EraBegan int64
 }
 
 // Drain is an operator's drain of a worker.
@@ -170,6 +172,9 @@ func (h *Header) appendTo(b []byte, format uint64) []byte {
 	if h.Version() >= version.RunningTotals {
 		b = appendLastRan(b, h.Silent)
 	}
+	if h.Version() >= version.RestoreDates {
+		b = appendNumbers(b, uint64(h.EraBegan))
+	}
 	return b
 }
 
@@ -210,6 +215,9 @@ func readHeader(r *reader) (_ Header, format uint64, _ error) {
 	}
 	if h.version >= version.RunningTotals {
 		h.Silent = readLastRan(r)
+	}
+	if h.version >= version.RestoreDates {
+		h.EraBegan = int64(r.number())
 	}
 	return h, format, r.err
 }

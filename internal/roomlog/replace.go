@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -41,6 +42,8 @@ func (d *PendingBatch) Replace(log *logpb.Log, traits Traits, from *logpb.Worker
 	claim := &logpb.Claim{Owner: from, Cause: logpb.Claim_CAUSE_FAILED, Lineage: lineage}
 	if from.GetId() == last.GetOwner().GetId() {
 		claim.Cause, claim.LastRanUs = logpb.Claim_CAUSE_RELEASED, d.Header.Time
+	} else { // A standby's copy lacks the last few seconds.
+		claim.AfterLoss = d.Header.Version() >= version.DoubtedSessions
 	}
 	if era := epochs.EraOf(last); era < d.Header.Era {
 		claim.Cause, claim.PreviousEra = logpb.Claim_CAUSE_FAILED, era

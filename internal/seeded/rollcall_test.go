@@ -245,7 +245,7 @@ func TestTheSummariesOfAHandBackThatBeganNoEraAreNotBilledLater(t *testing.T) {
 	})
 }
 
-// She has no media, so the room's standby has no reading to show that she was still there.
+// She has joined so lately that the standby's copy lacks her.
 func TestSessionsAreBilledIfEveryDiskIsLostWithTheirOwner(t *testing.T) {
 	knownbug.Expect(t, "the summaries")
 	atDesk(t, func(d *desk) {

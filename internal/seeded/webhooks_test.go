@@ -38,6 +38,8 @@ type app struct {
 	era uint32
 	// billed has the identities in the summaries of ends.
 	billed []string
+	// seconds is the length of the last of those.
+	seconds uint32
 	// joinIDs has the ids under which it was told of each identity's join.
 	joinIDs map[string][]string
 }
@@ -69,7 +71,7 @@ func (a *app) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
 	for _, notice := range m.Events {
 		a.got = append(a.got, m.Room+":"+notice.Type)
 		for _, summary := range notice.GetStays().GetSummaries() {
-			a.billed = append(a.billed, summary.Identity)
+			a.billed, a.seconds = append(a.billed, summary.Identity), summary.Seconds
 		}
 		if joined := notice.GetEvent().GetJoined(); joined != nil {
 			a.joinIDs[joined.Identity] = append(a.joinIDs[joined.Identity], notice.Id)

@@ -82,4 +82,8 @@ const (
 	Withdrawals = 7
 	// LostRemovals has a removal in a new era hold against a session that the era has lost.
 	LostRemovals = 7
+	// DoubtedSessions bills no session whose end the store may have lost.
+	DoubtedSessions = 7
+	// Recounts adds to a bill what passed while its session's end waited to commit.
+	Recounts = 7
 )

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -67,6 +68,8 @@ type From struct {
 	// Ended says that the log's last meeting is over, and KeepsLosses that the log stands for those of others.
 	Ended, KeepsLosses bool
 	IDFloors           epochs.IDFloors
+	// Withheld has the entries that have committed after the log, and are yet to be added. They may recount some of it.
+	Withheld []*logpb.Entry
 }
 
 func (s *Sender) newQueue(ctx context.Context, room string, shard int) *Queue {
@@ -90,24 +93,45 @@ func (s *Sender) Resume(ctx context.Context, log *logpb.Log, from From) (*Queue,
 	// Ids must rise, so a loss takes the epoch of the last event that was lost, or else of the oldest one kept.
 	q.era = epochs.EraOf(log.GetClaim())
 	lossEpoch, lossEra, eras := q.epoch, q.era, epochs.Eras(log)
+	owed, err := owedEntries(log, from)
+	if err != nil {
+		return nil, err
+	}
 	for i, epoch := range epochs.Epochs(log) {
 		position := log.GetFirst() + uint64(i)
 		if i == 0 || position <= from.Lost {
 			lossEpoch, lossEra = epoch, eras[i]
 		}
-		if position > max(from.Notified, from.Lost) {
-			entry, err := room.EntryOf(position, log.GetRecords()[i])
-			if err != nil {
-				return nil, err
-			}
-			q.add(epoch, eras[i], entry)
-		}
+		q.add(epoch, eras[i], owed[i])
 	}
 	if from.Lost > from.Notified {
 		q.backlog.loss = &pending{q.newNotice(typeLost, lossEpoch, lossEra, &logpb.Entry{Event: &signalpb.Event{Position: from.Lost}}), time.Now()}
 	}
 	q.wake()
 	return q, nil
+}
+
+// owedEntries returns an entry for each of a log's records, with its last summaries. Those that are not owed are nil.
+func owedEntries(log *logpb.Log, from From) ([]*logpb.Entry, error) {
+	owed, recounts := make([]*logpb.Entry, len(log.GetRecords())), room.Recounts{}
+	for _, entry := range from.Withheld {
+		recounts.Note(entry)
+	}
+	for i, record := range slices.Backward(log.GetRecords()) {
+		position := log.GetFirst() + uint64(i)
+		if position <= max(from.Notified, from.Lost) {
+			break
+		}
+		entry, err := room.EntryOf(position, record)
+		if err != nil {
+			return nil, err
+		}
+		recounts.Note(entry)
+		if typeOf(entry) != "" {
+			owed[i] = recounts.Apply(entry)
+		}
+	}
+	return owed, nil
 }
 
 // Add takes the room's next committed entry, with the epoch that wrote it. It

@@ -341,3 +341,17 @@ func TestTheEndOfALargeMeetingBringsEverybodysSummaryOnceInRequestsThatFit(t *te
 		t.Errorf("%d people have summaries, and room.ended begins with %d", len(seen), worst.Participant)
 	}
 }
+
+func TestASuccessorSendsTheSummaryOfARecount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		left := &signalpb.Event{Kind: &signalpb.Event_Left{Left: &signalpb.Leave{Participant: 1}}}
+		first, _ := proto.Marshal(&logpb.Entry{Event: left, Summaries: []*signalpb.Summary{{Seconds: 10}}})
+		recount, _ := proto.Marshal(&logpb.Entry{Detail: &logpb.Entry_Recount{Recount: &logpb.Recount{Position: 2, Summaries: []*signalpb.Summary{{Seconds: 30}}}}})
+		records := []*logpb.Record{{Claim: &logpb.Claim{Epoch: 15}}, {Entry: first}, {Entry: recount}}
+		_, app := start(t, http.StatusOK, &logpb.Log{Claim: records[0].GetClaim(), First: 1, Records: records}, 1)
+		time.Sleep(time.Second)
+		if len(app.got) != 1 || app.got[0].GetSummary().GetSeconds() != 30 {
+			t.Errorf("the app is sent %v", app.got)
+		}
+	})
+}

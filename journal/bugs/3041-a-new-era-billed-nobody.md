@@ -11,6 +11,8 @@
 | Keep the members that the claim puts out, and sum those up | An old disk has people who have left since, and they would be billed twice. It also lacks what was not logged |
 | **The owner that hands the room back adds everybody's summary to its state** | Chosen. It has the whole counts, and knows who is still there. A claim that begins no era drops them |
 
-**Left.** A room that is not handed back still ends with no summaries. Only its standby then has the counts, and that cannot tell whether a lost commit has summed somebody up already. `TestSessionsAreBilledIfEveryDiskIsLostWithTheirOwner` is marked. The bytes between the hand-back and the rejoin, up to about 2 s, are not counted.
+If the owner is lost too, its standby bills those whom it was still being sent readings of. Somebody with no bytes had none, and now has one a second (`TestANewEraBillsSomebodyWithoutMediaByTheStandbysReadings`).
+
+**Left.** Nobody can bill a room whose owner, standby and disks are all lost. Nor is somebody billed whose join is in neither the disks nor the standby's copy, which takes a stay of under 6 s. `TestSessionsAreBilledIfEveryDiskIsLostWithTheirOwner` is marked. The bytes between a hand-back and the rejoin, up to about 2 s, are not counted.
 
 **Test.** `TestANewEraEndsTheSessionsOfARoomThatWasHandedBackWithTheirSummaries` failed without the fix.

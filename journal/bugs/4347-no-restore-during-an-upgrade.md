@@ -8,8 +8,9 @@
 
 **Fix.** At version 6 the same function decides, with the dates that this version has. Gateways also send its fields, and stores and owners take them from older gateways. Nothing of version 7 is stored until the upgrade is finished.
 
-The same tester showed that a readmission from version 6 can be undone by a restore after the upgrade. That version records none, so nothing can tell it from a lost removal. The manual says so, and `TestARestoreUndoesNoReadmissionFromBeforeTheUpgrade` is marked.
-A log that has lasted since the backup could tell, if it kept when it rose to version 7. We have not built that: it helps only `--missing` within a day of the upgrade, and a log with no removal left goes 30 s after its meeting.
+The same tester showed that a readmission from version 6 can be undone by a restore after the upgrade, since that version records none.
+A log now keeps when it rose to version 7. If it has lasted since the backup, and no shard can have lost anything, it takes no removal from before that time (`TestARestoreToASoundClusterUndoesNoReadmissionFromBeforeTheUpgrade`).
+No fix is possible for the rest. After a restart of most nodes, or once the log has gone, the cluster holds just what it would if it had lost the removal or deleted the room. `TestARestoreUndoesNoReadmissionFromBeforeTheUpgrade` is marked for that.
 
 **Test.** `TestABackupIsRestoredAtEachStepOfAnUpgrade` in `cmd/lantern` failed before.
 

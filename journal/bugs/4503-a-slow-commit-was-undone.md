@@ -14,4 +14,4 @@
 
 **Files of version 6.** A shard that has begun no generation since the backup has lost nothing, so any of its settings that differ are the later ones. A plain restore now keeps them, whatever their date. The case "a slow commit, in a sound shard" of `TestTheLaterRecordWins` had been expected to go the other way.
 
-**Left.** After a power cut, or with `--missing`, such a file can still undo a slow commit. The live date is then before the backup's, just as an old disk's would be, and the file has no other. `TestAnUndatedBackupUndoesNoSlowCommitAfterAPowerCut` is marked.
+**Left.** After a power cut, or with `--missing`, such a file can still undo a slow commit. The live date is then before the backup's, just as an old disk's would be, and the file has no other. The time of the commit would settle it, but the release that made such a file stored none, so no later build can. `TestAnUndatedBackupUndoesNoSlowCommitAfterAPowerCut` is marked.

@@ -17,4 +17,4 @@
 
 **Cost.** An ended log takes a second worker's memory too, and the leader looks at it twice a second.
 
-**Left.** A log goes once nothing depends on it, 30 s after a plain end. Disks from before that end then bring back a meeting that nobody is in, as they bring back any room that was deleted.
+**Left.** A log goes once nothing depends on it, 30 s after a plain end. Disks from before that end then bring back a meeting that nobody is in, as they bring back any room that was deleted. Its people are [not billed again](4881-old-disks-billed-a-session-again.md).

@@ -6,13 +6,13 @@
 
 **Cause.** A recovered session names no identity, so the log had no record of her for the removal to mark. Her client fetched a fresh token, which the removal let pass.
 
-**Fix.** In a meeting that has outlived an era, the removal of an unknown identity makes that record. A join that continues an earlier meeting's session is then refused, and one that the app asks for is not.
+**Fix.** The removal of an unknown identity makes that record. A join that continues an earlier meeting's session is then refused, and one that the app asks for is not.
 We first meant to compare the removal's time with the era's. But an era can be ahead of the clock, and a second one would have hidden the removal.
 
 **Test.** `seeded.TestARemovalHoldsAgainstASessionThatWasRecovered` failed without the fix.
 
 **Cost.** One small record for each such removal. It needs version 7.
 
-**Left,** by reading. A removal that comes between the start of the era and the meeting's first recovery makes no record. Gateways ask for those as soon as they hear of the era.
+Our first fix made the record only once the meeting had recovered some session, and so missed a removal that came sooner. `TestARemovalHoldsAgainstASessionThatIsRecoveredAfterIt` failed with that condition.
 
 Seed 2934 then showed a fault of the checker's, which took a call's logged refusal for an event that no log may have before its first meeting.

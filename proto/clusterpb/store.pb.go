@@ -1808,6 +1808,8 @@ type LeaderHeartbeat struct {
 	RaftTerm uint64 `protobuf:"varint,9,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
 	// The era began on empty disks.
 	Founded bool `protobuf:"varint,140,opt,name=founded,proto3" json:"founded,omitempty"`
+	// When the era began, on the shard's clock, or 0 if that was before version 7.
+	EraBeganUs int64 `protobuf:"varint,1015,opt,name=era_began_us,json=eraBeganUs,proto3" json:"era_began_us,omitempty"`
 	// The same as cluster_version, for builds of version 3.
 	RoomVersion uint32 `protobuf:"varint,70,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
 	// The cluster version that the shard has committed. A leader of version 3 leaves it out.
@@ -1920,6 +1922,13 @@ func (x *LeaderHeartbeat) GetFounded() bool {
 		return x.Founded
 	}
 	return false
+}
+
+func (x *LeaderHeartbeat) GetEraBeganUs() int64 {
+	if x != nil {
+		return x.EraBeganUs
+	}
+	return 0
 }
 
 func (x *LeaderHeartbeat) GetRoomVersion() uint32 {
@@ -5354,7 +5363,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x0fmedia_addresses\x18* \x03(\tR\x0emediaAddresses\x12\x12\n" +
 	"\x04cell\x18, \x01(\rR\x04cell\x12&\n" +
 	"\x0eserved_lineage\x18\xa0\x06 \x01(\x04R\rservedLineageJ\x04\b\n" +
-	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b+\x10,\"\xc6\x03\n" +
+	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b+\x10,\"\xe9\x03\n" +
 	"\x0fLeaderHeartbeat\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bprogress\x18\x02 \x01(\x04R\bprogress\x12\x17\n" +
@@ -5367,6 +5376,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\alineage\x18\b \x01(\x04R\alineage\x12\x1b\n" +
 	"\traft_term\x18\t \x01(\x04R\braftTerm\x12\x19\n" +
 	"\afounded\x18\x8c\x01 \x01(\bR\afounded\x12!\n" +
+	"\fera_began_us\x18\xf7\a \x01(\x03R\n" +
+	"eraBeganUs\x12!\n" +
 	"\froom_version\x18F \x01(\rR\vroomVersion\x12'\n" +
 	"\x0fcluster_version\x18G \x01(\rR\x0eclusterVersion\x12!\n" +
 	"\flist_version\x18d \x01(\x04R\vlistVersion\x12\x1f\n" +

@@ -50,7 +50,9 @@ type ToWorker struct {
 	// room's shard is down. A worker that has lately lost the store then holds it.
 	StoreAvailable bool `protobuf:"varint,15,opt,name=store_available,json=storeAvailable,proto3" json:"store_available,omitempty"`
 	// With an Attach or a Resumes: the number of the gateway's subscription, as in Attach, if that keeps a Delivery's lists.
-	Subscription  uint64 `protobuf:"varint,930,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	Subscription uint64 `protobuf:"varint,930,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	// With a leave that the gateway asks for: how long ago its client said goodbye.
+	GoodbyeAgeMs  uint32 `protobuf:"varint,1014,opt,name=goodbye_age_ms,json=goodbyeAgeMs,proto3" json:"goodbye_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +219,13 @@ func (x *ToWorker) GetStoreAvailable() bool {
 func (x *ToWorker) GetSubscription() uint64 {
 	if x != nil {
 		return x.Subscription
+	}
+	return 0
+}
+
+func (x *ToWorker) GetGoodbyeAgeMs() uint32 {
+	if x != nil {
+		return x.GoodbyeAgeMs
 	}
 	return 0
 }
@@ -2322,12 +2331,13 @@ func (x *Command) GetInvited() *Invited {
 // RestoreLog has either a backup's saved settings for a room, or some of its removals.
 type RestoreLog struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// These two are for version 6. The first is as in admin.BackupRoom. The second is as in basis, and is set only until the upgrade is finished.
-	LogId    int64            `protobuf:"varint,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// As in admin.BackupRoom.
+	LogId int64 `protobuf:"varint,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// As in basis. It is set only until the upgrade is finished.
 	TakenUs  int64            `protobuf:"varint,4,opt,name=taken_us,json=takenUs,proto3" json:"taken_us,omitempty"`
 	Saved    *logpb.Saved     `protobuf:"bytes,2,opt,name=saved,proto3" json:"saved,omitempty"`
 	Removals []*logpb.Removal `protobuf:"bytes,3,rep,name=removals,proto3" json:"removals,omitempty"`
-	// With saved.
+	// A gateway of version 6 sends none.
 	Basis         *RestoreBasis `protobuf:"bytes,820,opt,name=basis,proto3" json:"basis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2472,7 +2482,7 @@ var File_clusterpb_worker_proto protoreflect.FileDescriptor
 
 const file_clusterpb_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x16clusterpb/worker.proto\x12\x0flantern.cluster\x1a\x17adminpb/recording.proto\x1a\x15clusterpb/agent.proto\x1a\x17clusterpb/handoff.proto\x1a\x17clusterpb/restore.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xe9\x05\n" +
+	"\x16clusterpb/worker.proto\x12\x0flantern.cluster\x1a\x17adminpb/recording.proto\x1a\x15clusterpb/agent.proto\x1a\x17clusterpb/handoff.proto\x1a\x17clusterpb/restore.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\x90\x06\n" +
 	"\bToWorker\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x121\n" +
 	"\x06attach\x18\x02 \x01(\v2\x17.lantern.cluster.AttachH\x00R\x06attach\x121\n" +
@@ -2489,7 +2499,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\tevictions\x18Z \x01(\v2\x1a.lantern.cluster.EvictionsH\x00R\tevictions\x12,\n" +
 	"\x04dtls\x18\xaa\x01 \x01(\v2\x15.lantern.cluster.DtlsH\x00R\x04dtls\x12'\n" +
 	"\x0fstore_available\x18\x0f \x01(\bR\x0estoreAvailable\x12#\n" +
-	"\fsubscription\x18\xa2\a \x01(\x04R\fsubscriptionB\x06\n" +
+	"\fsubscription\x18\xa2\a \x01(\x04R\fsubscription\x12%\n" +
+	"\x0egoodbye_age_ms\x18\xf6\a \x01(\rR\fgoodbyeAgeMsB\x06\n" +
 	"\x04kind\"\xe4\a\n" +
 	"\n" +
 	"FromWorker\x12\x1a\n" +

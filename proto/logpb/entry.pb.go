@@ -114,6 +114,7 @@ type Entry struct {
 	//	*Entry_Agents
 	//	*Entry_Moving
 	//	*Entry_Tallies
+	//	*Entry_Recount
 	//	*Entry_LapsedThroughUs
 	//	*Entry_EmptyS
 	//	*Entry_Restored
@@ -422,6 +423,15 @@ func (x *Entry) GetTallies() *Tallies {
 	if x != nil {
 		if x, ok := x.Detail.(*Entry_Tallies); ok {
 			return x.Tallies
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetRecount() *Recount {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_Recount); ok {
+			return x.Recount
 		}
 	}
 	return nil
@@ -743,6 +753,10 @@ type Entry_Tallies struct {
 	Tallies *Tallies `protobuf:"bytes,410,opt,name=tallies,proto3,oneof"`
 }
 
+type Entry_Recount struct {
+	Recount *Recount `protobuf:"bytes,1013,opt,name=recount,proto3,oneof"`
+}
+
 type Entry_LapsedThroughUs struct {
 	// The transfer tokens, and the expired tokens of dropped guests, whose time was up by this one no longer count. From version 5.
 	LapsedThroughUs int64 `protobuf:"varint,230,opt,name=lapsed_through_us,json=lapsedThroughUs,proto3,oneof"`
@@ -820,6 +834,8 @@ func (*Entry_Agents) isEntry_Detail() {}
 func (*Entry_Moving) isEntry_Detail() {}
 
 func (*Entry_Tallies) isEntry_Detail() {}
+
+func (*Entry_Recount) isEntry_Detail() {}
 
 func (*Entry_LapsedThroughUs) isEntry_Detail() {}
 
@@ -4054,8 +4070,10 @@ type State struct {
 	// The summaries of everybody's sessions, as they were when an owner handed this state back to a store that had lost it.
 	// They are kept only if the next claim begins an era, until the end that follows it. From version 7.
 	LastSummaries []*signalpb.Summary `protobuf:"bytes,710,rep,name=last_summaries,json=lastSummaries,proto3" json:"last_summaries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// When the log came to version 7, and so began to keep readmissions.
+	ReadmissionsSinceUs int64 `protobuf:"varint,1016,opt,name=readmissions_since_us,json=readmissionsSinceUs,proto3" json:"readmissions_since_us,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -4464,6 +4482,13 @@ func (x *State) GetLastSummaries() []*signalpb.Summary {
 		return x.LastSummaries
 	}
 	return nil
+}
+
+func (x *State) GetReadmissionsSinceUs() int64 {
+	if x != nil {
+		return x.ReadmissionsSinceUs
+	}
+	return 0
 }
 
 // Tenure says which worker had an epoch.
@@ -5023,6 +5048,59 @@ func (x *Removal) GetReturned() bool {
 	return false
 }
 
+// Recount replaces the summaries of an earlier entry, whose sessions went on while it waited to commit. From version 7.
+type Recount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Summaries     []*signalpb.Summary    `protobuf:"bytes,2,rep,name=summaries,proto3" json:"summaries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recount) Reset() {
+	*x = Recount{}
+	mi := &file_logpb_entry_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recount) ProtoMessage() {}
+
+func (x *Recount) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recount.ProtoReflect.Descriptor instead.
+func (*Recount) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *Recount) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Recount) GetSummaries() []*signalpb.Summary {
+	if x != nil {
+		return x.Summaries
+	}
+	return nil
+}
+
 type Removals struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Removals      []*Removal             `protobuf:"bytes,1,rep,name=removals,proto3" json:"removals,omitempty"`
@@ -5032,7 +5110,7 @@ type Removals struct {
 
 func (x *Removals) Reset() {
 	*x = Removals{}
-	mi := &file_logpb_entry_proto_msgTypes[42]
+	mi := &file_logpb_entry_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5044,7 +5122,7 @@ func (x *Removals) String() string {
 func (*Removals) ProtoMessage() {}
 
 func (x *Removals) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[42]
+	mi := &file_logpb_entry_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5057,7 +5135,7 @@ func (x *Removals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removals.ProtoReflect.Descriptor instead.
 func (*Removals) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{42}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Removals) GetRemovals() []*Removal {
@@ -5083,7 +5161,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_logpb_entry_proto_msgTypes[43]
+	mi := &file_logpb_entry_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5095,7 +5173,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[43]
+	mi := &file_logpb_entry_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5108,7 +5186,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{43}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Command) GetId() uint64 {
@@ -5201,9 +5279,11 @@ type Member struct {
 	// The rest is for the session's Summary, from version 5. The tally is the sum of all that were logged.
 	Tally *Tally `protobuf:"bytes,411,opt,name=tally,proto3" json:"tally,omitempty"`
 	// In microseconds since 1970.
-	JoinedUs           int64                         `protobuf:"varint,412,opt,name=joined_us,json=joinedUs,proto3" json:"joined_us,omitempty"`
-	Drains             uint32                        `protobuf:"varint,413,opt,name=drains,proto3" json:"drains,omitempty"`
-	Crashes            uint32                        `protobuf:"varint,414,opt,name=crashes,proto3" json:"crashes,omitempty"`
+	JoinedUs int64  `protobuf:"varint,412,opt,name=joined_us,json=joinedUs,proto3" json:"joined_us,omitempty"`
+	Drains   uint32 `protobuf:"varint,413,opt,name=drains,proto3" json:"drains,omitempty"`
+	Crashes  uint32 `protobuf:"varint,414,opt,name=crashes,proto3" json:"crashes,omitempty"`
+	// The store may have lost the end of this session, and nothing has shown since that it goes on. From version 7.
+	Doubted            bool                          `protobuf:"varint,1012,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	AttributeOverrides map[string]*AttributeOverride `protobuf:"bytes,70,rep,name=attribute_overrides,json=rulings,proto3" json:"attribute_overrides,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -5211,7 +5291,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_logpb_entry_proto_msgTypes[44]
+	mi := &file_logpb_entry_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5223,7 +5303,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[44]
+	mi := &file_logpb_entry_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5236,7 +5316,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{44}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Member) GetRejoinedAs() *signalpb.Participant {
@@ -5449,6 +5529,13 @@ func (x *Member) GetCrashes() uint32 {
 	return 0
 }
 
+func (x *Member) GetDoubted() bool {
+	if x != nil {
+		return x.Doubted
+	}
+	return false
+}
+
 func (x *Member) GetAttributeOverrides() map[string]*AttributeOverride {
 	if x != nil {
 		return x.AttributeOverrides
@@ -5460,7 +5547,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13adminpb/agent.proto\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xd8\x11\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13adminpb/agent.proto\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\x8b\x12\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -5488,7 +5575,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\trecording\x18\xa0\x01 \x01(\v2\x16.lantern.log.RecordingH\x00R\trecording\x12.\n" +
 	"\x06agents\x18\xa2\x01 \x01(\v2\x13.lantern.log.AgentsH\x00R\x06agents\x12.\n" +
 	"\x06moving\x18\xb4\x01 \x01(\v2\x13.lantern.log.MovingH\x00R\x06moving\x121\n" +
-	"\atallies\x18\x9a\x03 \x01(\v2\x14.lantern.log.TalliesH\x00R\atallies\x12-\n" +
+	"\atallies\x18\x9a\x03 \x01(\v2\x14.lantern.log.TalliesH\x00R\atallies\x121\n" +
+	"\arecount\x18\xf5\a \x01(\v2\x14.lantern.log.RecountH\x00R\arecount\x12-\n" +
 	"\x11lapsed_through_us\x18\xe6\x01 \x01(\x03H\x00R\x0flapsedThroughUs\x12\x1a\n" +
 	"\aempty_s\x18\xe8\x01 \x01(\rH\x00R\x06emptyS\x124\n" +
 	"\brestored\x18\xbc\x05 \x01(\v2\x15.lantern.log.RemovalsH\x00R\brestored\x125\n" +
@@ -5834,7 +5922,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"stopped_us\x18# \x01(\x03R\tstoppedUs\x12\x1f\n" +
 	"\vfirst_index\x18$ \x01(\x04R\n" +
 	"firstIndex\x12&\n" +
-	"\x0fclock_offset_us\x18% \x01(\x03R\rclockOffsetUs\"\xc3\x12\n" +
+	"\x0fclock_offset_us\x18% \x01(\x03R\rclockOffsetUs\"\xf8\x12\n" +
 	"\x05State\x12:\n" +
 	"\vinvitations\x18\xbc\x05 \x03(\v2\x17.lantern.log.InvitationR\vinvitations\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
@@ -5898,7 +5986,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"guestExits\x122\n" +
 	"\btimeline\x18\x88\x04 \x01(\v2\x15.lantern.log.TimelineR\btimeline\x12$\n" +
 	"\rexpected_size\x18\x89\x04 \x01(\rR\fexpectedSize\x12?\n" +
-	"\x0elast_summaries\x18\xc6\x05 \x03(\v2\x17.lantern.signal.SummaryR\rlastSummariesJ\x04\b[\x10\\J\x04\b\\\x10]J\x04\b^\x10_J\x04\b_\x10`J\x04\ba\x10bJ\x04\bc\x10dJ\x04\bd\x10e\"6\n" +
+	"\x0elast_summaries\x18\xc6\x05 \x03(\v2\x17.lantern.signal.SummaryR\rlastSummaries\x123\n" +
+	"\x15readmissions_since_us\x18\xf8\a \x01(\x03R\x13readmissionsSinceUsJ\x04\b[\x10\\J\x04\b\\\x10]J\x04\b^\x10_J\x04\b_\x10`J\x04\ba\x10bJ\x04\bc\x10dJ\x04\bd\x10e\"6\n" +
 	"\x06Tenure\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\x06R\x06worker\"\xb2\x01\n" +
@@ -5959,7 +6048,10 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\buntil_us\x18F \x01(\x03R\auntilUs\x12\x1d\n" +
 	"\n" +
 	"dated_only\x18G \x01(\bR\tdatedOnly\x12\x1b\n" +
-	"\breturned\x18\xe6\x01 \x01(\bR\breturned\"<\n" +
+	"\breturned\x18\xe6\x01 \x01(\bR\breturned\"\\\n" +
+	"\aRecount\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x125\n" +
+	"\tsummaries\x18\x02 \x03(\v2\x17.lantern.signal.SummaryR\tsummaries\"<\n" +
 	"\bRemovals\x120\n" +
 	"\bremovals\x18\x01 \x03(\v2\x14.lantern.log.RemovalR\bremovals\"\x97\x01\n" +
 	"\aCommand\x12\x0e\n" +
@@ -5968,7 +6060,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x18\n" +
 	"\n" +
 	"meeting_id\x18n \x01(\x04R\x04life\x12\x19\n" +
-	"\buntil_us\x18F \x01(\x03R\auntilUs\"\xa0\v\n" +
+	"\buntil_us\x18F \x01(\x03R\auntilUs\"\xbb\v\n" +
 	"\x06Member\x12=\n" +
 	"\vrejoined_as\x18\xbc\x05 \x01(\v2\x1b.lantern.signal.ParticipantR\n" +
 	"rejoinedAs\x12=\n" +
@@ -6010,7 +6102,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x05tally\x18\x9b\x03 \x01(\v2\x12.lantern.log.TallyR\x05tally\x12\x1c\n" +
 	"\tjoined_us\x18\x9c\x03 \x01(\x03R\bjoinedUs\x12\x17\n" +
 	"\x06drains\x18\x9d\x03 \x01(\rR\x06drains\x12\x19\n" +
-	"\acrashes\x18\x9e\x03 \x01(\rR\acrashes\x12Q\n" +
+	"\acrashes\x18\x9e\x03 \x01(\rR\acrashes\x12\x19\n" +
+	"\adoubted\x18\xf4\a \x01(\bR\adoubted\x12Q\n" +
 	"\x13attribute_overrides\x18F \x03(\v2+.lantern.log.Member.AttributeOverridesEntryR\arulings\x1ae\n" +
 	"\x17AttributeOverridesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x124\n" +
@@ -6031,7 +6124,7 @@ func file_logpb_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_logpb_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_logpb_entry_proto_goTypes = []any{
 	(Invitation_Fate)(0),          // 0: lantern.log.Invitation.Fate
 	(*Entry)(nil),                 // 1: lantern.log.Entry
@@ -6076,39 +6169,40 @@ var file_logpb_entry_proto_goTypes = []any{
 	(*Break)(nil),                 // 40: lantern.log.Break
 	(*DepartedParticipant)(nil),   // 41: lantern.log.DepartedParticipant
 	(*Removal)(nil),               // 42: lantern.log.Removal
-	(*Removals)(nil),              // 43: lantern.log.Removals
-	(*Command)(nil),               // 44: lantern.log.Command
-	(*Member)(nil),                // 45: lantern.log.Member
-	nil,                           // 46: lantern.log.Override.SetUsEntry
-	nil,                           // 47: lantern.log.Superseded.GivenUsEntry
-	nil,                           // 48: lantern.log.DepartedParticipant.AdminAttributesEntry
-	nil,                           // 49: lantern.log.DepartedParticipant.AttributeOverridesEntry
-	nil,                           // 50: lantern.log.Member.AttributeOverridesEntry
-	(*signalpb.Event)(nil),        // 51: lantern.signal.Event
-	(*signalpb.Transport)(nil),    // 52: lantern.signal.Transport
-	(*signalpb.Summary)(nil),      // 53: lantern.signal.Summary
-	(*signalpb.Participant)(nil),  // 54: lantern.signal.Participant
-	(*signalpb.Grants)(nil),       // 55: lantern.signal.Grants
-	(*signalpb.Freezes)(nil),      // 56: lantern.signal.Freezes
-	(*signalpb.Roster)(nil),       // 57: lantern.signal.Roster
-	(*adminpb.Recording)(nil),     // 58: lantern.admin.Recording
-	(*adminpb.Dispatch)(nil),      // 59: lantern.admin.Dispatch
-	(*adminpb.Job)(nil),           // 60: lantern.admin.Job
-	(*signalpb.Policy)(nil),       // 61: lantern.signal.Policy
-	(*signalpb.GrantsChange)(nil), // 62: lantern.signal.GrantsChange
-	(*signalpb.Guest)(nil),        // 63: lantern.signal.Guest
-	(*signalpb.Track)(nil),        // 64: lantern.signal.Track
-	(signalpb.End_Reason)(0),      // 65: lantern.signal.End.Reason
-	(*Worker)(nil),                // 66: lantern.log.Worker
-	(signalpb.Source)(0),          // 67: lantern.signal.Source
-	(*signalpb.Subscription)(nil), // 68: lantern.signal.Subscription
-	(signalpb.SlotKind)(0),        // 69: lantern.signal.SlotKind
+	(*Recount)(nil),               // 43: lantern.log.Recount
+	(*Removals)(nil),              // 44: lantern.log.Removals
+	(*Command)(nil),               // 45: lantern.log.Command
+	(*Member)(nil),                // 46: lantern.log.Member
+	nil,                           // 47: lantern.log.Override.SetUsEntry
+	nil,                           // 48: lantern.log.Superseded.GivenUsEntry
+	nil,                           // 49: lantern.log.DepartedParticipant.AdminAttributesEntry
+	nil,                           // 50: lantern.log.DepartedParticipant.AttributeOverridesEntry
+	nil,                           // 51: lantern.log.Member.AttributeOverridesEntry
+	(*signalpb.Event)(nil),        // 52: lantern.signal.Event
+	(*signalpb.Transport)(nil),    // 53: lantern.signal.Transport
+	(*signalpb.Summary)(nil),      // 54: lantern.signal.Summary
+	(*signalpb.Participant)(nil),  // 55: lantern.signal.Participant
+	(*signalpb.Grants)(nil),       // 56: lantern.signal.Grants
+	(*signalpb.Freezes)(nil),      // 57: lantern.signal.Freezes
+	(*signalpb.Roster)(nil),       // 58: lantern.signal.Roster
+	(*adminpb.Recording)(nil),     // 59: lantern.admin.Recording
+	(*adminpb.Dispatch)(nil),      // 60: lantern.admin.Dispatch
+	(*adminpb.Job)(nil),           // 61: lantern.admin.Job
+	(*signalpb.Policy)(nil),       // 62: lantern.signal.Policy
+	(*signalpb.GrantsChange)(nil), // 63: lantern.signal.GrantsChange
+	(*signalpb.Guest)(nil),        // 64: lantern.signal.Guest
+	(*signalpb.Track)(nil),        // 65: lantern.signal.Track
+	(signalpb.End_Reason)(0),      // 66: lantern.signal.End.Reason
+	(*Worker)(nil),                // 67: lantern.log.Worker
+	(signalpb.Source)(0),          // 68: lantern.signal.Source
+	(*signalpb.Subscription)(nil), // 69: lantern.signal.Subscription
+	(signalpb.SlotKind)(0),        // 70: lantern.signal.SlotKind
 }
 var file_logpb_entry_proto_depIdxs = []int32{
-	51,  // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
+	52,  // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
 	22,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
 	23,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
-	52,  // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
+	53,  // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
 	29,  // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
 	30,  // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
 	20,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
@@ -6119,117 +6213,119 @@ var file_logpb_entry_proto_depIdxs = []int32{
 	12,  // 11: lantern.log.Entry.agents:type_name -> lantern.log.Agents
 	2,   // 12: lantern.log.Entry.moving:type_name -> lantern.log.Moving
 	7,   // 13: lantern.log.Entry.tallies:type_name -> lantern.log.Tallies
-	43,  // 14: lantern.log.Entry.restored:type_name -> lantern.log.Removals
-	6,   // 15: lantern.log.Entry.invited:type_name -> lantern.log.Invitations
-	39,  // 16: lantern.log.Entry.id_floor:type_name -> lantern.log.IdFloor
-	53,  // 17: lantern.log.Entry.summaries:type_name -> lantern.signal.Summary
-	41,  // 18: lantern.log.Entry.brought:type_name -> lantern.log.DepartedParticipant
-	54,  // 19: lantern.log.Entry.rejoined_as:type_name -> lantern.signal.Participant
-	54,  // 20: lantern.log.Entry.sender:type_name -> lantern.signal.Participant
-	18,  // 21: lantern.log.Entry.ended_sessions:type_name -> lantern.log.EndedSession
-	17,  // 22: lantern.log.Entry.saving:type_name -> lantern.log.Saving
-	10,  // 23: lantern.log.Entry.scene:type_name -> lantern.log.Scene
-	24,  // 24: lantern.log.Moving.override:type_name -> lantern.log.Override
-	54,  // 25: lantern.log.TransferToken.participant:type_name -> lantern.signal.Participant
-	55,  // 26: lantern.log.TransferToken.grants:type_name -> lantern.signal.Grants
-	41,  // 27: lantern.log.TransferToken.decided:type_name -> lantern.log.DepartedParticipant
-	3,   // 28: lantern.log.KeptTransferToken.transfer_token:type_name -> lantern.log.TransferToken
-	0,   // 29: lantern.log.Invitation.fate:type_name -> lantern.log.Invitation.Fate
-	5,   // 30: lantern.log.Invitations.invitations:type_name -> lantern.log.Invitation
-	8,   // 31: lantern.log.Tallies.tallies:type_name -> lantern.log.Tally
-	56,  // 32: lantern.log.Tally.freezes:type_name -> lantern.signal.Freezes
-	9,   // 33: lantern.log.Tally.usage:type_name -> lantern.log.Usage
-	57,  // 34: lantern.log.Scene.roster:type_name -> lantern.signal.Roster
-	58,  // 35: lantern.log.Recording.shown:type_name -> lantern.admin.Recording
-	59,  // 36: lantern.log.Agents.dispatches:type_name -> lantern.admin.Dispatch
-	13,  // 37: lantern.log.Agents.jobs:type_name -> lantern.log.Job
-	60,  // 38: lantern.log.Job.shown:type_name -> lantern.admin.Job
-	61,  // 39: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
-	15,  // 40: lantern.log.Saved.timeline:type_name -> lantern.log.Timeline
-	16,  // 41: lantern.log.Timeline.started:type_name -> lantern.log.Moment
-	16,  // 42: lantern.log.Timeline.detached:type_name -> lantern.log.Moment
-	16,  // 43: lantern.log.Timeline.ended:type_name -> lantern.log.Moment
-	16,  // 44: lantern.log.Timeline.configured:type_name -> lantern.log.Moment
-	14,  // 45: lantern.log.Saving.saved:type_name -> lantern.log.Saved
-	55,  // 46: lantern.log.EndedSession.grants:type_name -> lantern.signal.Grants
-	21,  // 47: lantern.log.Presence.absences:type_name -> lantern.log.Absence
-	55,  // 48: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
-	52,  // 49: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
-	24,  // 50: lantern.log.Credentials.override:type_name -> lantern.log.Override
-	41,  // 51: lantern.log.Credentials.replaced:type_name -> lantern.log.DepartedParticipant
-	55,  // 52: lantern.log.Override.signed:type_name -> lantern.signal.Grants
-	62,  // 53: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
-	55,  // 54: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
-	25,  // 55: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
-	46,  // 56: lantern.log.Override.set_us:type_name -> lantern.log.Override.SetUsEntry
-	62,  // 57: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
-	55,  // 58: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
-	47,  // 59: lantern.log.Superseded.given_us:type_name -> lantern.log.Superseded.GivenUsEntry
-	63,  // 60: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
-	55,  // 61: lantern.log.Guest.grants:type_name -> lantern.signal.Grants
-	31,  // 62: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
-	32,  // 63: lantern.log.Progress.slots:type_name -> lantern.log.Slot
-	35,  // 64: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
-	34,  // 65: lantern.log.Slot.media:type_name -> lantern.log.Block
-	34,  // 66: lantern.log.Slot.rtx:type_name -> lantern.log.Block
-	34,  // 67: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
-	33,  // 68: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
-	5,   // 69: lantern.log.State.invitations:type_name -> lantern.log.Invitation
-	22,  // 70: lantern.log.State.settings:type_name -> lantern.log.Settings
-	45,  // 71: lantern.log.State.members:type_name -> lantern.log.Member
-	64,  // 72: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	44,  // 73: lantern.log.State.commands:type_name -> lantern.log.Command
-	65,  // 74: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
-	42,  // 75: lantern.log.State.removals:type_name -> lantern.log.Removal
-	42,  // 76: lantern.log.State.readmissions:type_name -> lantern.log.Removal
-	41,  // 77: lantern.log.State.recently_departed:type_name -> lantern.log.DepartedParticipant
-	61,  // 78: lantern.log.State.policy:type_name -> lantern.signal.Policy
-	27,  // 79: lantern.log.State.guests:type_name -> lantern.log.Guest
-	19,  // 80: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
-	40,  // 81: lantern.log.State.breaks:type_name -> lantern.log.Break
-	39,  // 82: lantern.log.State.id_floors:type_name -> lantern.log.IdFloor
-	41,  // 83: lantern.log.State.decided:type_name -> lantern.log.DepartedParticipant
-	63,  // 84: lantern.log.State.returning:type_name -> lantern.signal.Guest
-	38,  // 85: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
-	41,  // 86: lantern.log.State.earlier_departed:type_name -> lantern.log.DepartedParticipant
-	37,  // 87: lantern.log.State.tenures:type_name -> lantern.log.Tenure
-	41,  // 88: lantern.log.State.continued:type_name -> lantern.log.DepartedParticipant
-	14,  // 89: lantern.log.State.saved:type_name -> lantern.log.Saved
-	11,  // 90: lantern.log.State.recordings:type_name -> lantern.log.Recording
-	12,  // 91: lantern.log.State.agents:type_name -> lantern.log.Agents
-	4,   // 92: lantern.log.State.transfer_tokens:type_name -> lantern.log.KeptTransferToken
-	28,  // 93: lantern.log.State.session_exits:type_name -> lantern.log.Exit
-	28,  // 94: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
-	15,  // 95: lantern.log.State.timeline:type_name -> lantern.log.Timeline
-	53,  // 96: lantern.log.State.last_summaries:type_name -> lantern.signal.Summary
-	66,  // 97: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
-	48,  // 98: lantern.log.DepartedParticipant.admin_attributes:type_name -> lantern.log.DepartedParticipant.AdminAttributesEntry
-	24,  // 99: lantern.log.DepartedParticipant.override:type_name -> lantern.log.Override
-	67,  // 100: lantern.log.DepartedParticipant.silenced:type_name -> lantern.signal.Source
-	55,  // 101: lantern.log.DepartedParticipant.grants:type_name -> lantern.signal.Grants
-	54,  // 102: lantern.log.DepartedParticipant.rejoined_as:type_name -> lantern.signal.Participant
-	49,  // 103: lantern.log.DepartedParticipant.attribute_overrides:type_name -> lantern.log.DepartedParticipant.AttributeOverridesEntry
-	42,  // 104: lantern.log.Removals.removals:type_name -> lantern.log.Removal
-	51,  // 105: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	54,  // 106: lantern.log.Member.rejoined_as:type_name -> lantern.signal.Participant
-	54,  // 107: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	23,  // 108: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	68,  // 109: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	31,  // 110: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	24,  // 111: lantern.log.Member.override:type_name -> lantern.log.Override
-	67,  // 112: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	67,  // 113: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	31,  // 114: lantern.log.Member.outlasting:type_name -> lantern.log.Progress
-	69,  // 115: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
-	8,   // 116: lantern.log.Member.tally:type_name -> lantern.log.Tally
-	50,  // 117: lantern.log.Member.attribute_overrides:type_name -> lantern.log.Member.AttributeOverridesEntry
-	26,  // 118: lantern.log.DepartedParticipant.AttributeOverridesEntry.value:type_name -> lantern.log.AttributeOverride
-	26,  // 119: lantern.log.Member.AttributeOverridesEntry.value:type_name -> lantern.log.AttributeOverride
-	120, // [120:120] is the sub-list for method output_type
-	120, // [120:120] is the sub-list for method input_type
-	120, // [120:120] is the sub-list for extension type_name
-	120, // [120:120] is the sub-list for extension extendee
-	0,   // [0:120] is the sub-list for field type_name
+	43,  // 14: lantern.log.Entry.recount:type_name -> lantern.log.Recount
+	44,  // 15: lantern.log.Entry.restored:type_name -> lantern.log.Removals
+	6,   // 16: lantern.log.Entry.invited:type_name -> lantern.log.Invitations
+	39,  // 17: lantern.log.Entry.id_floor:type_name -> lantern.log.IdFloor
+	54,  // 18: lantern.log.Entry.summaries:type_name -> lantern.signal.Summary
+	41,  // 19: lantern.log.Entry.brought:type_name -> lantern.log.DepartedParticipant
+	55,  // 20: lantern.log.Entry.rejoined_as:type_name -> lantern.signal.Participant
+	55,  // 21: lantern.log.Entry.sender:type_name -> lantern.signal.Participant
+	18,  // 22: lantern.log.Entry.ended_sessions:type_name -> lantern.log.EndedSession
+	17,  // 23: lantern.log.Entry.saving:type_name -> lantern.log.Saving
+	10,  // 24: lantern.log.Entry.scene:type_name -> lantern.log.Scene
+	24,  // 25: lantern.log.Moving.override:type_name -> lantern.log.Override
+	55,  // 26: lantern.log.TransferToken.participant:type_name -> lantern.signal.Participant
+	56,  // 27: lantern.log.TransferToken.grants:type_name -> lantern.signal.Grants
+	41,  // 28: lantern.log.TransferToken.decided:type_name -> lantern.log.DepartedParticipant
+	3,   // 29: lantern.log.KeptTransferToken.transfer_token:type_name -> lantern.log.TransferToken
+	0,   // 30: lantern.log.Invitation.fate:type_name -> lantern.log.Invitation.Fate
+	5,   // 31: lantern.log.Invitations.invitations:type_name -> lantern.log.Invitation
+	8,   // 32: lantern.log.Tallies.tallies:type_name -> lantern.log.Tally
+	57,  // 33: lantern.log.Tally.freezes:type_name -> lantern.signal.Freezes
+	9,   // 34: lantern.log.Tally.usage:type_name -> lantern.log.Usage
+	58,  // 35: lantern.log.Scene.roster:type_name -> lantern.signal.Roster
+	59,  // 36: lantern.log.Recording.shown:type_name -> lantern.admin.Recording
+	60,  // 37: lantern.log.Agents.dispatches:type_name -> lantern.admin.Dispatch
+	13,  // 38: lantern.log.Agents.jobs:type_name -> lantern.log.Job
+	61,  // 39: lantern.log.Job.shown:type_name -> lantern.admin.Job
+	62,  // 40: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
+	15,  // 41: lantern.log.Saved.timeline:type_name -> lantern.log.Timeline
+	16,  // 42: lantern.log.Timeline.started:type_name -> lantern.log.Moment
+	16,  // 43: lantern.log.Timeline.detached:type_name -> lantern.log.Moment
+	16,  // 44: lantern.log.Timeline.ended:type_name -> lantern.log.Moment
+	16,  // 45: lantern.log.Timeline.configured:type_name -> lantern.log.Moment
+	14,  // 46: lantern.log.Saving.saved:type_name -> lantern.log.Saved
+	56,  // 47: lantern.log.EndedSession.grants:type_name -> lantern.signal.Grants
+	21,  // 48: lantern.log.Presence.absences:type_name -> lantern.log.Absence
+	56,  // 49: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
+	53,  // 50: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
+	24,  // 51: lantern.log.Credentials.override:type_name -> lantern.log.Override
+	41,  // 52: lantern.log.Credentials.replaced:type_name -> lantern.log.DepartedParticipant
+	56,  // 53: lantern.log.Override.signed:type_name -> lantern.signal.Grants
+	63,  // 54: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
+	56,  // 55: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
+	25,  // 56: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
+	47,  // 57: lantern.log.Override.set_us:type_name -> lantern.log.Override.SetUsEntry
+	63,  // 58: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
+	56,  // 59: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
+	48,  // 60: lantern.log.Superseded.given_us:type_name -> lantern.log.Superseded.GivenUsEntry
+	64,  // 61: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
+	56,  // 62: lantern.log.Guest.grants:type_name -> lantern.signal.Grants
+	31,  // 63: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
+	32,  // 64: lantern.log.Progress.slots:type_name -> lantern.log.Slot
+	35,  // 65: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
+	34,  // 66: lantern.log.Slot.media:type_name -> lantern.log.Block
+	34,  // 67: lantern.log.Slot.rtx:type_name -> lantern.log.Block
+	34,  // 68: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
+	33,  // 69: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
+	5,   // 70: lantern.log.State.invitations:type_name -> lantern.log.Invitation
+	22,  // 71: lantern.log.State.settings:type_name -> lantern.log.Settings
+	46,  // 72: lantern.log.State.members:type_name -> lantern.log.Member
+	65,  // 73: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	45,  // 74: lantern.log.State.commands:type_name -> lantern.log.Command
+	66,  // 75: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	42,  // 76: lantern.log.State.removals:type_name -> lantern.log.Removal
+	42,  // 77: lantern.log.State.readmissions:type_name -> lantern.log.Removal
+	41,  // 78: lantern.log.State.recently_departed:type_name -> lantern.log.DepartedParticipant
+	62,  // 79: lantern.log.State.policy:type_name -> lantern.signal.Policy
+	27,  // 80: lantern.log.State.guests:type_name -> lantern.log.Guest
+	19,  // 81: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
+	40,  // 82: lantern.log.State.breaks:type_name -> lantern.log.Break
+	39,  // 83: lantern.log.State.id_floors:type_name -> lantern.log.IdFloor
+	41,  // 84: lantern.log.State.decided:type_name -> lantern.log.DepartedParticipant
+	64,  // 85: lantern.log.State.returning:type_name -> lantern.signal.Guest
+	38,  // 86: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
+	41,  // 87: lantern.log.State.earlier_departed:type_name -> lantern.log.DepartedParticipant
+	37,  // 88: lantern.log.State.tenures:type_name -> lantern.log.Tenure
+	41,  // 89: lantern.log.State.continued:type_name -> lantern.log.DepartedParticipant
+	14,  // 90: lantern.log.State.saved:type_name -> lantern.log.Saved
+	11,  // 91: lantern.log.State.recordings:type_name -> lantern.log.Recording
+	12,  // 92: lantern.log.State.agents:type_name -> lantern.log.Agents
+	4,   // 93: lantern.log.State.transfer_tokens:type_name -> lantern.log.KeptTransferToken
+	28,  // 94: lantern.log.State.session_exits:type_name -> lantern.log.Exit
+	28,  // 95: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
+	15,  // 96: lantern.log.State.timeline:type_name -> lantern.log.Timeline
+	54,  // 97: lantern.log.State.last_summaries:type_name -> lantern.signal.Summary
+	67,  // 98: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
+	49,  // 99: lantern.log.DepartedParticipant.admin_attributes:type_name -> lantern.log.DepartedParticipant.AdminAttributesEntry
+	24,  // 100: lantern.log.DepartedParticipant.override:type_name -> lantern.log.Override
+	68,  // 101: lantern.log.DepartedParticipant.silenced:type_name -> lantern.signal.Source
+	56,  // 102: lantern.log.DepartedParticipant.grants:type_name -> lantern.signal.Grants
+	55,  // 103: lantern.log.DepartedParticipant.rejoined_as:type_name -> lantern.signal.Participant
+	50,  // 104: lantern.log.DepartedParticipant.attribute_overrides:type_name -> lantern.log.DepartedParticipant.AttributeOverridesEntry
+	54,  // 105: lantern.log.Recount.summaries:type_name -> lantern.signal.Summary
+	42,  // 106: lantern.log.Removals.removals:type_name -> lantern.log.Removal
+	52,  // 107: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	55,  // 108: lantern.log.Member.rejoined_as:type_name -> lantern.signal.Participant
+	55,  // 109: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	23,  // 110: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	69,  // 111: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	31,  // 112: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	24,  // 113: lantern.log.Member.override:type_name -> lantern.log.Override
+	68,  // 114: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	68,  // 115: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	31,  // 116: lantern.log.Member.outlasting:type_name -> lantern.log.Progress
+	70,  // 117: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
+	8,   // 118: lantern.log.Member.tally:type_name -> lantern.log.Tally
+	51,  // 119: lantern.log.Member.attribute_overrides:type_name -> lantern.log.Member.AttributeOverridesEntry
+	26,  // 120: lantern.log.DepartedParticipant.AttributeOverridesEntry.value:type_name -> lantern.log.AttributeOverride
+	26,  // 121: lantern.log.Member.AttributeOverridesEntry.value:type_name -> lantern.log.AttributeOverride
+	122, // [122:122] is the sub-list for method output_type
+	122, // [122:122] is the sub-list for method input_type
+	122, // [122:122] is the sub-list for extension type_name
+	122, // [122:122] is the sub-list for extension extendee
+	0,   // [0:122] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -6263,6 +6359,7 @@ func file_logpb_entry_proto_init() {
 		(*Entry_Agents)(nil),
 		(*Entry_Moving)(nil),
 		(*Entry_Tallies)(nil),
+		(*Entry_Recount)(nil),
 		(*Entry_LapsedThroughUs)(nil),
 		(*Entry_EmptyS)(nil),
 		(*Entry_Restored)(nil),
@@ -6270,14 +6367,14 @@ func file_logpb_entry_proto_init() {
 		(*Entry_ExpectsMovers)(nil),
 		(*Entry_IdFloor)(nil),
 	}
-	file_logpb_entry_proto_msgTypes[44].OneofWrappers = []any{}
+	file_logpb_entry_proto_msgTypes[45].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_entry_proto_rawDesc), len(file_logpb_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -162,6 +162,8 @@ type Claim struct {
 	// Until when the previous owner is taken to have run, on the shard's clock. Bills are estimated up to it.
 	// Unset after a drain, and if a new era finds the room on a disk. Only a room of version 7 or later reads it.
 	LastRanUs int64 `protobuf:"varint,860,opt,name=last_ran_us,json=lastRanUs,proto3" json:"last_ran_us,omitempty"`
+	// The shard has lost commits, and the last owner has not said that none was this room's. From version 7.
+	AfterLoss bool `protobuf:"varint,1011,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
 	// May be set for a new room: its log begins with no meeting, as if one had ended. From version 4.
 	NoMeeting bool `protobuf:"varint,110,opt,name=no_meeting,json=noMeeting,proto3" json:"no_meeting,omitempty"`
 	// With no_meeting: somebody has asked for a meeting, and the fleet has space for it.
@@ -281,6 +283,13 @@ func (x *Claim) GetLastRanUs() int64 {
 		return x.LastRanUs
 	}
 	return 0
+}
+
+func (x *Claim) GetAfterLoss() bool {
+	if x != nil {
+		return x.AfterLoss
+	}
+	return false
 }
 
 func (x *Claim) GetNoMeeting() bool {
@@ -779,7 +788,7 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\x12logpb/record.proto\x12\vlantern.log\"H\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12(\n" +
-	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\xa5\x05\n" +
+	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\xc5\x05\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.lantern.log.Claim.CauseR\x05cause\x12)\n" +
@@ -792,7 +801,9 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\n" +
 	"silence_us\x18\x96\x01 \x01(\x04R\tsilenceUs\x12\x1c\n" +
 	"\toutage_us\x18\xbc\x05 \x01(\x04R\boutageUs\x12\x1f\n" +
-	"\vlast_ran_us\x18\xdc\x06 \x01(\x03R\tlastRanUs\x12\x1d\n" +
+	"\vlast_ran_us\x18\xdc\x06 \x01(\x03R\tlastRanUs\x12\x1e\n" +
+	"\n" +
+	"after_loss\x18\xf3\a \x01(\bR\tafterLoss\x12\x1d\n" +
 	"\n" +
 	"no_meeting\x18n \x01(\bR\tnoMeeting\x12\x1a\n" +
 	"\badmitted\x18o \x01(\bR\badmitted\x12\x18\n" +

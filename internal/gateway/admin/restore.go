@@ -129,7 +129,7 @@ func (r *restoration) restoreRemovals(ctx context.Context, backup *adminpb.Backu
 	if !restoring.WantsRemovals(r.basis) {
 		return
 	}
-	name, m := backup.GetName(), &clusterpb.RestoreLog{LogId: backup.GetLogId()}
+	name, m := backup.GetName(), &clusterpb.RestoreLog{LogId: backup.GetLogId(), Basis: r.basis}
 	for _, each := range backup.GetRemovals() {
 		removal := new(logpb.Removal)
 		if err := proto.Unmarshal(each, removal); err != nil || len(removal.GetIdentity()) > room.MaxIdentity {

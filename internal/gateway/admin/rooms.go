@@ -172,8 +172,9 @@ func (c *call) readLog() (*adminpb.Log, error) {
 	}
 	log = room.Public(log)
 	entries := make([]*adminpb.LogEntry, len(log.GetRecords()))
-	for i, epoch := range epochs.Epochs(log) {
-		if entries[i], err = logEntry(log.GetFirst()+uint64(i), epoch, log.GetRecords()[i]); err != nil {
+	recounts := room.Recounts{}
+	for i, epoch := range slices.Backward(epochs.Epochs(log)) {
+		if entries[i], err = logEntry(log.GetFirst()+uint64(i), epoch, log.GetRecords()[i], recounts); err != nil {
 			return nil, err
 		}
 	}
@@ -181,8 +182,8 @@ func (c *call) readLog() (*adminpb.Log, error) {
 	return answer, c.encodeInTurn(answer)
 }
 
-// logEntry copies only what is known to hold no secret.
-func logEntry(position, epoch uint64, record *logpb.Record) (*adminpb.LogEntry, error) {
+// logEntry copies only what is known to hold no secret. It takes a log's records from the last to the first.
+func logEntry(position, epoch uint64, record *logpb.Record, recounts room.Recounts) (*adminpb.LogEntry, error) {
 	if claim := record.GetClaim(); claim != nil {
 		return &adminpb.LogEntry{Position: position, Epoch: epoch, Kind: &adminpb.LogEntry_Claim{Claim: &adminpb.Claim{
 			Cause: enum.Word(claim.GetCause()), Worker: claim.GetOwner().GetName(), Previous: claim.GetPrevious().GetName(),
@@ -193,9 +194,10 @@ func logEntry(position, epoch uint64, record *logpb.Record) (*adminpb.LogEntry, 
 	if err != nil {
 		return nil, err
 	}
+	recounts.Note(entry)
 	if event := entry.GetEvent(); event != nil {
 		shown := &adminpb.LogEntry{Position: position, Epoch: epoch, Kind: &adminpb.LogEntry_Event{Event: event}}
-		if all := entry.GetSummaries(); len(all) > 0 && event.GetLeft() != nil {
+		if all := recounts.Apply(entry).GetSummaries(); len(all) > 0 && event.GetLeft() != nil {
 			shown.Summary = all[0]
 		}
 		return shown, nil

@@ -13,7 +13,7 @@ import (
 // NoteGoodbye takes the client's word that it is leaving, and will not resume.
 func (s *Session) NoteGoodbye(now time.Time, m *signalpb.Goodbye) {
 	// A guest is waiting for the answer to her own leave.
-	s.goodbye = m
+	s.goodbye, s.goodbyeAt = m, now
 	if !s.waited && s.state != ended {
 		s.withdraw(now)
 	}
@@ -58,13 +58,14 @@ func (s *Session) withdraw(now time.Time) {
 
 // AskToLeave asks for the participant's leave if an owner could log that now. Each try has a new counter, since
 // a refusal holds for its own. It reports whether the session is over, as it is once the participant has left.
-func (s *Session) AskToLeave() (over bool) {
+func (s *Session) AskToLeave(now time.Time) (over bool) {
 	if store := s.room.host.Store(); store.Outage == nil {
 		s.goodbye.Counter++
 		leave := &signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{}}}
 		request := &signalpb.Request{Counter: s.goodbye.Counter, Attachment: s.attachment, Change: leave}
 		if !s.passGuestsLeave(request) {
-			s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Request{Request: request}, StoreAvailable: store.Expected})
+			ageMs := uint32(now.Sub(s.goodbyeAt).Milliseconds())
+			s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Request{Request: request}, StoreAvailable: store.Expected, GoodbyeAgeMs: ageMs})
 		}
 	}
 	return s.state == ended

@@ -130,8 +130,9 @@ type Session struct {
 	// repeating lists the requests that no worker has had, although their next copy is a retry.
 	repeating []uint64
 	// goodbye is set once the client has said so. Its counter is the highest that has been used.
-	goodbye *signalpb.Goodbye
-	notices notices
+	goodbye   *signalpb.Goodbye
+	goodbyeAt time.Time
+	notices   notices
 }
 
 // Receive takes any message from the client but its first, and its pings.

@@ -16,9 +16,6 @@ func (m *Meetings) ApplyContinuation(earlier *logpb.DepartedParticipant) {
 	m.continued = slice.Newest(append(m.continued, earlier), rememberedContinuations)
 }
 
-// OutlivesAnEra reports whether the meeting goes on with any meeting or session of an earlier era.
-func (m *Meetings) OutlivesAnEra() bool { return len(m.continued) > 0 }
-
 // BeforeEra reports whether an epoch is from before the store's present era.
 func (m *Meetings) BeforeEra(epoch Epoch) bool { return epoch < FirstEpoch(m.era) }
 

@@ -43,7 +43,7 @@ func (e *Entrance) ApplyRemoval(identity string, held HeldToken, nowUs int64) {
 	r.readmission = nil
 	r.place, r.transferToken, r.invitation = 0, nil, settled(r.invitation, logpb.Invitation_FATE_REVOKED)
 	// A new era may have lost her session. Only a record can show that this removal came after it.
-	if r.last == nil && e.meetings.OutlivesAnEra() && e.present.Version() >= version.LostRemovals {
+	if r.last == nil && e.present.Version() >= version.LostRemovals {
 		r.last = &logpb.DepartedParticipant{Identity: identity, Outsider: true}
 	}
 	if out := proto.CloneOf(r.last); out != nil {
@@ -109,5 +109,10 @@ func (e *Entrance) CanRemove(identity string) bool {
 
 // RemovedSince reports whether an identity was removed at some time or later. Before version 3 that is not known.
 func (e *Entrance) RemovedSince(identity string, us int64) bool {
-	return e.Removal(identity).GetUntilUs()-removalCarriesFor.Microseconds() >= us
+	return DateOf(e.Removal(identity)) >= us
+}
+
+// DateOf returns when a removal was made, on the room's clock.
+func DateOf(removal *logpb.Removal) (us int64) {
+	return removal.GetUntilUs() - removalCarriesFor.Microseconds()
 }

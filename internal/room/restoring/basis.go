@@ -31,6 +31,7 @@ func MayCome(shards []*clusterpb.LeaderHeartbeat) bool {
 func Basis(source *adminpb.BackupSource, shards []*clusterpb.LeaderHeartbeat, missing bool) *clusterpb.RestoreBasis {
 	basis := &clusterpb.RestoreBasis{TakenUs: source.GetTaken().AsTime().UnixMicro(), Missing: missing}
 	heirs := shards // A shard that is no longer in the cluster has left its rooms to all.
+	earliestUs := basis.GetTakenUs()
 	if i := slices.IndexFunc(shards, func(s *clusterpb.LeaderHeartbeat) bool { return s != nil && s.GetStore() == source.GetStore() }); i >= 0 {
 		switch own := shards[i]; {
 		case own.GetEra() == source.GetEra():
@@ -42,13 +43,15 @@ func Basis(source *adminpb.BackupSource, shards []*clusterpb.LeaderHeartbeat, mi
 			return basis
 		}
 		heirs = shards[i : i+1]
+		// Its era began after the backup. On old disks with a slow clock, that may have an earlier date.
+		earliestUs = min(earliestUs, cmp.Or(shards[i].GetEraBeganUs(), earliestUs))
 	}
 	if slices.Contains(heirs, nil) {
 		return nil
 	}
 	basis.LostUs, basis.Emptied = math.MaxInt64, true
 	for _, heir := range heirs {
-		lostUs := basis.GetTakenUs() // There may have been other eras in between, so the loss may have come at any time.
+		lostUs := earliestUs // There may have been other eras in between, so the loss may have come at any time.
 		if heir.GetFounded() {
 			lostUs = epochs.StartOfEra(heir.GetEra()).UnixMicro()
 		}

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -115,9 +116,12 @@ func WantsRemovals(basis *clusterpb.RestoreBasis) bool {
 	return basis.GetEmptied() || basis.GetMissing()
 }
 
-// TakesRemoval compares a backup's removal with the identity's last removal or readmission, which may be nil.
-func TakesRemoval(backup, live *logpb.Removal) bool {
-	if live != nil && live.GetCutoffUs() >= backup.GetCutoffUs() { //mutant:restore-spares-readmitted
+// TakesRemoval compares a backup's removal with the identity's live removal or readmission, of which either may be nil.
+// Cutoffs are on the app's clock, of which a log that has gone back may know less. So a readmission also wins by its own date.
+func TakesRemoval(basis *clusterpb.RestoreBasis, backup, removal, readmission *logpb.Removal) bool {
+	live := cmp.Or(removal, readmission)
+	readmittedSince := readmission != nil && (readmission.UntilUs >= backup.GetUntilUs() || isSinceLoss(basis, joining.DateOf(readmission)))
+	if readmittedSince || live != nil && live.GetCutoffUs() >= backup.GetCutoffUs() { //mutant:restore-spares-readmitted
 		return false
 	}
 	return true

@@ -120,3 +120,32 @@ func TestAnUndatedBackupUndoesNoSlowCommitAfterAPowerCut(t *testing.T) {
 		t.Error("the lock is undone")
 	}
 }
+
+// The disks are from second 60 and the backup from second 100. The clock was slow when an operator began the era, and showed 70.
+func TestWhatIsSetInANewEraIsLaterThanABackupWhateverTheClockSays(t *testing.T) {
+	source := &adminpb.BackupSource{Store: 1, Era: 10, Taken: timestamppb.New(epochs.StartOfEra(100))}
+	basis := Basis(source, []*clusterpb.LeaderHeartbeat{{Store: 1, Era: 40, Generation: 40, EraBeganUs: at(70), TimeUs: at(80)}}, true)
+	backup, locked := &logpb.Saved{Metadata: "open", Timeline: &logpb.Timeline{SavedUs: at(90)}}, &logpb.Saved{Metadata: "locked"}
+	for name, c := range map[string]struct {
+		live Live
+		want Verdict
+	}{
+		"a lock in the new era":     {Live{Saved: locked, DateUs: at(75)}, Keep},
+		"a deletion in the new era": {Live{DateUs: at(75)}, Keep},
+		"the old disk's settings":   {Live{Saved: locked, DateUs: at(55)}, Take},
+	} {
+		if got := Settings(basis, backup, c.live); got != c.want {
+			t.Errorf("against %s the verdict is %d", name, got)
+		}
+	}
+}
+
+// The nodes started together at second 200, and had lost nothing. The room was deleted by mistake at second 300.
+func TestARoomThatWasDeletedAfterAPowerCutComesBackIfTheOperatorAsks(t *testing.T) {
+	knownbug.Expect(t, "it stays deleted")
+	source := &adminpb.BackupSource{Store: 1, Era: 10, Taken: timestamppb.New(epochs.StartOfEra(100))}
+	basis := Basis(source, []*clusterpb.LeaderHeartbeat{{Store: 1, Era: 10, Generation: 200, TimeUs: at(400)}}, true)
+	if Settings(basis, &logpb.Saved{}, Live{DateUs: at(300)}) != Take {
+		t.Error("it stays deleted")
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -117,7 +118,8 @@ func (t *Term) claim(move placement.Move, loaded uint64) {
 		}
 	}
 	if move.Cause == logpb.Claim_CAUSE_FAILED || move.Cause == logpb.Claim_CAUSE_RELEASED {
-		claim.LastRanUs = t.lastRanUs(move)
+		predatesLoss := t.foundLoss && t.pendingBatch.Holder(move.Room).GetLineage() != t.cfg.Lineage
+		claim.LastRanUs, claim.AfterLoss = t.lastRanUs(move), predatesLoss && t.pendingBatch.Header.Version() >= version.DoubtedSessions
 	}
 	r.Moves, r.loaded, r.Claims = append(r.Moves, move), append(r.loaded, loaded), append(r.Claims, t.pendingBatch.PutClaim(move.Room, claim))
 }

@@ -94,7 +94,7 @@ func (t *Term) callRoll(view []health.Observation) (waits bool) {
 	case silent && !overdue && (roll.answered.IsZero() || t.now.Sub(roll.answered) < stragglerLimit):
 		return true
 	}
-	t.roll, t.round.changesHeader = nil, true
+	t.roll, t.foundLoss, t.round.changesHeader = nil, roll.loss, true
 	t.pendingBatch.Header.RollCallOwed = false //mutant:roll-call-once
 	return false
 }

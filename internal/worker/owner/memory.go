@@ -36,6 +36,8 @@ func (g *MemoryGauge) Note(used float64) {
 // Short reports whether the worker refuses anything for want of memory.
 func (g *MemoryGauge) Short() bool { return g.shortage.Load() != nil }
 
+func (g *MemoryGauge) severe() bool { return g.shortage.Load().GetSevere() }
+
 // worsen returns a shard's shortage, or the worker's own if that is worse.
 func (g *MemoryGauge) worsen(shard *clusterpb.Shortage) *clusterpb.Shortage {
 	own := g.shortage.Load()

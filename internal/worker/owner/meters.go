@@ -34,6 +34,7 @@ type usage struct {
 	loggedAt  time.Duration
 	// receiver names the hidden participant that a LiveKit client may have for its second peer connection. Its bytes are hers.
 	receiver   string
+	receiverID uint32
 	isReceiver bool
 }
 
@@ -72,7 +73,9 @@ func (m *meters) count(p *person, now time.Duration) {
 	}
 	transports := [2]*person{p}
 	if p.usage.receiver != "" {
-		transports[1] = m.people[m.state.Identified(p.usage.receiver).GetParticipant().GetId()]
+		// The state lacks one whose end is yet to commit.
+		p.usage.receiverID = cmp.Or(m.state.Identified(p.usage.receiver).GetParticipant().GetId(), p.usage.receiverID)
+		transports[1] = m.people[p.usage.receiverID]
 	}
 	var more summary.Bytes
 	for _, each := range transports {
@@ -139,9 +142,8 @@ func (m *meters) take(everybody bool) *clusterpb.RoomReadings {
 		if !everybody && !due {
 			continue
 		}
-		if r := u.read(now, m.streaming()); r.Uplink+r.Downlink > 0 {
-			r.Participant, taken = p.id, append(taken, r)
-		}
+		r := u.read(now, m.streaming()) // Even one of no bytes shows that she is still there.
+		r.Participant, taken = p.id, append(taken, r)
 	}
 	return &clusterpb.RoomReadings{Room: m.name, Epoch: m.epoch, TimeMs: now.Milliseconds(), People: taken}
 }
@@ -186,6 +188,10 @@ func (m *meters) settle(p *person, now time.Duration) {
 	if ofThisMeeting && recent {
 		p.usage.unsettled = false
 		p.usage.Correct(r.Usage())
+		if p.member.Doubted {
+			_, isRead := m.lastReading(p.member)
+			p.sighted = p.sighted || isRead
+		}
 	}
 }
 

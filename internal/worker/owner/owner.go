@@ -138,7 +138,7 @@ func (o *Owner) tick() {
 	switch o.phase {
 	case Running:
 		if o.storeUp() {
-			o.retention.fetch(now)
+			o.retention.tick(now, o.webhooks.waiting())
 			o.attendance.check(now)
 			o.views.tick(now)
 			o.recorders.tick(now)
@@ -177,7 +177,7 @@ func (o *Owner) committed(through uint64) { //mutant:apply-committed
 		o.playable.add(p.Event.GetPublished())
 		o.reception.spareReinstated(p.Event)
 		o.audience.deliver(p.Position)
-		o.webhooks.add(p.Entry)
+		o.webhooks.add(p.Entry, o.summaries.recount(p))
 		logEvent(o.log, o.people, p.Event)
 		for _, s := range o.waitingRoom.apply(p.Event) {
 			o.reception.park(s)
@@ -301,6 +301,7 @@ func (o *Owner) fromClient(s *Session, m *clusterpb.ToWorker, waited uint64) {
 	switch kind := m.Kind.(type) {
 	case *clusterpb.ToWorker_Request:
 		request := clientRequest{Request: kind.Request, session: s, asker: p, storeHint: m.StoreAvailable, shed: o.intake.sheds(p, waited)}
+		request.wantedAt = o.clock() - time.Duration(m.GoodbyeAgeMs)*time.Millisecond
 		if o.phase == Running && !o.movers.hold(request) {
 			o.requests.request(request)
 		}

@@ -298,10 +298,14 @@ func (r *reception) resume(s *Session) bool {
 		resume.Position = r.journal.Committed()
 	}
 	earlierMeeting := resume.MeetingId != 0 && r.state.MeetingID().Follows(epochs.Epoch(resume.MeetingId)) //mutant:resume-meeting
+	isMember := p != nil && p.holds(resume.Secret)
+	if isMember {
+		p.sighted = true
+	}
 	switch {
 	case r.state.Forked(resume):
 		r.inviteBack(s, "the store has lost changes that this client may have seen")
-	case p == nil || !p.holds(resume.Secret) || earlierMeeting:
+	case !isMember || earlierMeeting:
 		r.turnAway(s)
 	case r.state.Member(p.id) == nil && r.state.TimedOut(resume.Secret):
 		r.park(s) // Its own departure in the feed would end the client, which is to join again.

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/epochs"
@@ -28,6 +29,8 @@ type clientRequest struct {
 	asker   *person
 	// storeHint is her gateway's word that the store is up. shed says that the owner has no time for her.
 	storeHint, shed bool
+	// wantedAt is when it came, or when she said the goodbye that it follows.
+	wantedAt time.Duration
 }
 
 func (r *requests) commitsSoon(storeHint bool) bool {
@@ -61,6 +64,9 @@ func (r *requests) request(request clientRequest) {
 		breaksChain := chained && refusal.Error.GetRetryAfterMs() != 0
 		// What the store has no space for is refused outside the log too, since a rejection takes space.
 		if !breaksChain && refusal.Error.GetCode() != signalpb.Error_CODE_FULL {
+			if entry.Event.GetLeft().GetParticipant() == p.id {
+				p.leftAt = request.wantedAt
+			}
 			r.journal.Together(func() { r.meeting.propose(entry) }) // A move must not commit without its departures.
 			return
 		}

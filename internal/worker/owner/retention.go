@@ -68,6 +68,8 @@ type retention struct {
 	fetchDue    time.Duration
 	// awaited says that somebody is waiting for a page.
 	awaited bool
+	// sparing says that no more pages are asked for, since the worker is short of memory. That ends for good once any is wanted.
+	sparing, wanted bool
 }
 
 type mark struct {
@@ -124,12 +126,22 @@ func (h *retention) awaits(after uint64) bool {
 	if h.holds(after) || h.whole() || after+1 < h.missingFrom {
 		return false
 	}
-	h.awaited = true
+	h.awaited, h.wanted, h.sparing = true, true, false
 	h.fetch(h.clock())
 	return true
 }
 
-// fetch is called at each tick, so records that nobody is waiting for come once the takeover is over.
+// tick has the records that nobody is waiting for come once the takeover is over, if the worker has the memory.
+// Webhooks wait only in a severe shortage, and only for as long as other rooms take to shrink.
+func (h *retention) tick(now time.Duration, webhooksWait bool) {
+	short := h.host.Memory.Short()
+	if webhooksWait {
+		short = h.host.Memory.severe() && h.awake < RetentionWindow
+	}
+	h.sparing = short && !h.wanted
+	h.fetch(now)
+}
+
 func (h *retention) fetch(now time.Duration) {
 	if !h.whole() && now >= h.fetchDue {
 		h.ask()
@@ -137,6 +149,9 @@ func (h *retention) fetch(now time.Duration) {
 }
 
 func (h *retention) ask() {
+	if h.sparing {
+		return
+	}
 	h.fetchDue = h.clock() + fetchTimeout
 	h.toStore(&clusterpb.ToStore{Kind: &clusterpb.ToStore_ReadHistory{ReadHistory: &clusterpb.ReadHistory{
 		Room: h.name, Epoch: h.epoch, Before: h.fetchBefore,
@@ -169,7 +184,7 @@ func (h *retention) wantsSnapshot() bool {
 	// An ended meeting's log no longer grows, and its older records must go all the same.
 	due := h.awake >= h.snapshotDue && (j.Last() != h.position || j.SizeAfter(0) > 0)
 	wanted := due || h.slowToLoad()
-	return wanted && h.whole() || h.overgrown()
+	return wanted && (h.whole() || h.sparing) || h.overgrown()
 }
 
 // slowToLoad reports that a new snapshot would spare a successor at least half as much as it costs
@@ -217,10 +232,15 @@ func (h *retention) space() room.Space {
 func (h *retention) trim(snapshot uint64, n need) (keepFrom uint64) {
 	j := h.journal
 	h.marks = append(h.marks, mark{snapshot, h.clock()})
+	isUnneeded := func(m mark) bool { return m.at < n.since && m.position <= n.after }
+	// What is still at the store is older than every mark.
+	if !h.whole() && h.sparing && isUnneeded(h.marks[0]) {
+		h.missingFrom, h.pages = 0, nil
+	}
 	if !h.whole() {
 		return h.missingFrom //mutant:keep-missing
 	}
-	for ; len(h.marks) > 0 && h.marks[0].at < n.since && h.marks[0].position <= n.after; h.marks = h.marks[1:] {
+	for ; len(h.marks) > 0 && isUnneeded(h.marks[0]); h.marks = h.marks[1:] {
 		j.DropThrough(h.marks[0].position)
 	}
 	excess := sort.Search(int(snapshot+1-j.First()), func(i int) bool { return h.size+j.SizeAfter(j.First()+uint64(i)-1) <= maxKept })

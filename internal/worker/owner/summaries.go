@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media/forward"
 	"github.com/lanternwork/lantern/internal/media/plane"
+	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/internal/room/summary"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -30,6 +31,8 @@ const (
 	senderMemory = time.Minute
 	// maxEndSummaries is how many are given whole at a meeting's end. It is more than fit in one webhook.
 	maxEndSummaries = 200
+	// recountAfter is how long the end of a session may take to commit before what passed meanwhile is worth another entry.
+	recountAfter = 100 * time.Millisecond
 )
 
 // experience is what this owner knows of how a participant's call is going.
@@ -43,6 +46,10 @@ type experience struct {
 	troubleLogged time.Duration
 
 	usage usage
+	// sighted means that her client or a reading has shown this owner that her session goes on.
+	sighted bool
+	// leftAt is when she wanted to leave, once that has been proposed.
+	leftAt time.Duration
 
 	// replaced is the last transport, until its last totals have come.
 	replaced *transport
@@ -173,6 +180,7 @@ func (s *summaries) tick(now time.Duration) {
 func (s *summaries) sample(p *person, now time.Duration) {
 	s.meters.count(p, now)
 	s.meters.settle(p, now)
+	p.sighted = p.sighted || len(p.sessions) > 0 || p.heard != 0
 	t, c := p.unlogged, &p.connection
 	interval, elapsedMs := summary.Span{From: p.counted, To: now}, uint64(max(now.Milliseconds()-p.counted.Milliseconds(), 0))
 	p.counted, t.MeasuredMs, t.Relayed = now, t.MeasuredMs+elapsedMs, t.Relayed || p.peer.Transport.Relayed
@@ -236,6 +244,8 @@ func troubled(t *logpb.Tally) bool {
 func (e *experience) tallyIsDue(now time.Duration) bool {
 	t, before := e.unlogged, time.Duration(e.member.Tally.GetMeasuredMs())*time.Millisecond
 	switch {
+	case e.member.Doubted:
+		return e.sighted
 	case !e.usage.isReceiver && e.usage.ForecastIsWrong(e.member.Tally.GetUsage()):
 		return true
 	case t.UplinkPackets+t.DownlinkPackets == 0 && t.Freezes == nil:
@@ -273,7 +283,13 @@ func (s *summaries) total(member *logpb.Member) *logpb.Tally {
 
 // of returns the summary of a session so far.
 func (s *summaries) of(member *logpb.Member) *signalpb.Summary {
-	return summary.Of(member, s.total(member), s.clock())
+	total, end := s.total(member), s.clock()
+	// The store may have held her leave up. That time is hers only for as long as her media has gone on.
+	if p := s.people[member.Participant.Id]; p != nil && p.leftAt != 0 {
+		waited := end - min(max(p.leftAt, p.peer.LastHeard()), end)
+		end, total.AwayMs = end-waited, total.AwayMs-min(uint64(waited.Milliseconds()), total.AwayMs)
+	}
+	return summary.Of(member, total, end)
 }
 
 // endedBy returns the summaries of the sessions that an event is about to end.
@@ -294,9 +310,32 @@ func (s *summaries) endedBy(event *signalpb.Event) (all []*signalpb.Summary) {
 			vanished = vanished || len(p.sessions) == 0 && p.connection.level == signalpb.Quality_LEVEL_AWAY
 		}
 		last := s.of(member)
-		last.Vanished, all = vanished, append(all, last)
+		// A session whose end the store has lost was billed then.
+		if !member.Doubted || p != nil && (p.sighted || len(p.sessions) > 0) {
+			last.Vanished, all = vanished, append(all, last)
+		}
 	}
 	return summary.WorstFirst(all, maxEndSummaries)
+}
+
+// recount takes an entry that has just committed, before it takes effect. If it ends sessions and was slow, their media has
+// gone on past its summaries. Recount then proposes new ones, and reports true.
+func (s *summaries) recount(slow replica.Proposal) bool {
+	if len(slow.Summaries) == 0 || s.clock()-slow.At < recountAfter || s.state.Version() < version.Recounts {
+		return false
+	}
+	all := slices.Clone(slow.Summaries)
+	for i, first := range all {
+		// Somebody whose join was as slow has had no media.
+		if p := s.people[first.Participant]; p != nil && p.member.JoinedUs != 0 {
+			all[i] = s.of(p.member)
+			if all[i].Vanished = first.Vanished; first.Brief {
+				all[i] = summary.ForBilling(all[i])
+			}
+		}
+	}
+	s.journal.propose(&logpb.Entry{Detail: &logpb.Entry_Recount{Recount: &logpb.Recount{Position: slow.Position, Summaries: all}}})
+	return true
 }
 
 // ofInterrupted returns the summaries of the sessions that a new era has ended. If their owner is lost, the log may be an old copy,

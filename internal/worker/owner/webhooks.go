@@ -3,6 +3,7 @@ package owner
 import (
 	"context"
 	"math"
+	"slices"
 
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/epochs"
@@ -26,6 +27,8 @@ type webhooks struct {
 	// A successor that lacked the floor would give them lower ids, and the app would skip those that it had yet to get.
 	lifting  uint64
 	withheld []*logpb.Entry
+	// recounting has the positions of the entries whose summaries a later one is to replace. Those are withheld for it, with all that follows.
+	recounting []uint64
 }
 
 // given returns the position through which the queue may know the log.
@@ -39,6 +42,7 @@ func (h *webhooks) start(wholeLog bool) (err error) {
 	from := webhook.From{
 		Shard: h.shard, Notified: h.state.Notified(), Lost: h.state.WebhooksLost(),
 		GapIsLoss: !h.state.Legacy(), Ended: h.state.Ended(), KeepsLosses: h.state.KeepsLosses(), IDFloors: h.state.IDFloors(),
+		Withheld: h.withheld,
 	}
 	if !h.waiting() || !wholeLog && from.Notified < j.First() {
 		return nil
@@ -55,18 +59,30 @@ func (h *webhooks) leaveToSuccessor() {
 	}
 }
 
-func (h *webhooks) add(committed *logpb.Entry) {
+// add takes each entry as it commits, and whether a recount of it has been proposed.
+func (h *webhooks) add(committed *logpb.Entry, awaitsRecount bool) {
 	h.withheld = append(h.withheld, committed)
+	if awaitsRecount {
+		h.recounting = append(h.recounting, committed.Event.Position)
+	}
+	if recount := committed.GetRecount(); recount != nil {
+		// Recounts commit in order, and the entry that awaits the next one is withheld.
+		i := slices.IndexFunc(h.withheld, func(e *logpb.Entry) bool { return e.Event.GetPosition() == recount.Position })
+		h.withheld[i], h.recounting = room.Recounts{recount.Position: recount.Summaries}.Apply(h.withheld[i]), h.recounting[1:]
+	}
 	if committed.GetIdFloor().GetEpoch() < h.lifting {
 		return
 	}
+	n := len(h.withheld)
+	if len(h.recounting) > 0 {
+		n = slices.IndexFunc(h.withheld, func(e *logpb.Entry) bool { return e.Event.GetPosition() == h.recounting[0] })
+	}
 	if h.queue != nil {
-		for _, entry := range h.withheld {
+		for _, entry := range h.withheld[:n] {
 			h.queue.Add(h.epoch, entry)
 		}
 	}
-	clear(h.withheld)
-	h.lifting, h.withheld = 0, h.withheld[:0]
+	h.lifting, h.withheld = 0, slices.Delete(h.withheld, 0, n)
 }
 
 // liftIDs keeps the ids of all events that are yet to commit above any that the store's earlier generations may have lost.
@@ -96,11 +112,14 @@ func (h *webhooks) owed() (position uint64) {
 // owes reports whether the app may have yet to hear of something in the log.
 func (h *webhooks) owes() bool {
 	owesLoss := h.queue != nil && (h.queue.Lost() != 0 || h.state.KeepsLosses())
-	return h.waiting() || h.owed() != 0 || owesLoss
+	return h.waiting() || h.owed() != 0 || len(h.withheld) > 0 || owesLoss
 }
 
 // need widens a need for older records to cover the webhooks that are owed.
 func (h *webhooks) need(n need) need {
+	if h.waiting() {
+		n.after = 0
+	}
 	if owed := h.owed(); owed != 0 {
 		n.after = min(n.after, owed-1)
 	}

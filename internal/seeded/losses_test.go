@@ -1,0 +1,229 @@
+//go:build !race
+
+package seeded
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/worker/owner"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// endAndListBills returns the identities of all summaries in the log, once its meeting has ended.
+func (d *desk) endAndListBills() string {
+	d.admin(`end {}`)
+	return d.billed()
+}
+
+func TestAMeetingThatOldDisksBringBackBillsNobodyAgain(t *testing.T) {
+	for name, meanwhile := range map[string]func(*desk){
+		"nothing else happens": func(*desk) {},
+		"the owner crashes":    func(d *desk) { d.move((*Worker).Kill) },
+		"the owner is drained": func(d *desk) { d.move((*Worker).Drain) },
+		"her session times out": func(d *desk) {
+			d.arrive(d.asking("bob"))
+			d.w.Until(func() bool { return d.state().Identified("ada") == nil })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				d.w.Store.callsRoll = true
+				d.arrive(d.asking("ada"))
+				restore := d.backUpDisks()
+				d.endAndForget()
+				d.w.Run(standbyLag)
+				restore()
+				d.w.Require(d.state().Identified("ada") != nil, "schedule", "the meeting is not back")
+				meanwhile(d)
+				d.about("bob", `leave {}`)
+				expect(t, "the summaries", d.endAndListBills(), map[bool]string{true: "bob"}[name == "her session times out"])
+			})
+		})
+	}
+}
+
+// The owner is lost with the disks. Ada has left since they were copied, Bob is still there, and so is Cy, who resumes.
+func TestAfterALossOnlyThoseWhoWereStillThereAreBilled(t *testing.T) {
+	for name, want := range map[string]string{"the standby runs": "bob cy", "the standby is lost too": "cy"} {
+		t.Run(name, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				d.w.Store.callsRoll = true
+				ada, _, cy := d.arrive(d.asking("ada")), d.arrive(d.asking("bob")), d.arrive(d.asking("cy"))
+				d.w.Run(standbyLag)
+				restore, resume := d.backUpDisks(), cy.ticketed()
+				ada.ask(`leave {}`)
+				d.w.Run(100 * ms)
+				if d.inTheOutage(d.owner().Kill); want == "cy" {
+					d.inTheOutage(d.standby().Kill)
+				}
+				restore()
+				d.w.Run(3 * time.Second)
+				d.w.Require(d.state().Identified("ada") != nil, "schedule", "the log has her leave")
+				d.arrive(resume)
+				d.w.Run(3 * time.Second)
+				d.move((*Worker).Kill)
+				expect(t, "the summaries", d.endAndListBills(), want)
+			})
+		})
+	}
+}
+
+func TestAPowerCutThatLosesNothingBillsEverybody(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.w.Store.callsRoll = true
+		d.arrive(d.asking("ada"))
+		d.w.Run(standbyLag)
+		d.inTheOutage(d.owner().Kill)
+		d.inTheOutage(d.standby().Kill)
+		d.w.Store.betweenLeaders(func() { d.w.Store.lineage++ })
+		d.w.Run(3 * time.Second)
+		expect(t, "the summaries", d.endAndListBills(), "ada")
+	})
+}
+
+func TestANewEraBillsSomebodyWithoutMediaByTheStandbysReadings(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.w.Store.callsRoll = true
+		d.arrive(d.asking("ada"))
+		d.w.Run(standbyLag)
+		d.inTheOutage(d.owner().Kill)
+		d.beginEraOn(nil)
+		expect(t, "the summaries", d.billed(), "ada")
+	})
+}
+
+func TestARemovalHoldsAgainstASessionThatIsRecoveredAfterIt(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		ada := d.arrive(d.asking("ada"))
+		d.newEra(true)
+		d.arrive(d.asking("bob"))
+		expect(t, "the removal's answer", d.about("ada", `leave {}`), 0)
+		ada.stayAwake()
+		d.w.Run(5 * time.Second)
+		expect(t, "her rejoin with a fresh token", d.arrive(ada.again("ada")).closed.GetCode(), signalpb.Error_CODE_FORBIDDEN)
+		expect(t, "a join that her app asks for", d.arrive(d.asking("ada")).attached != nil, true)
+	})
+}
+
+func TestASuccessorThatIsShortOfMemoryFetchesOnlyTheHistoryThatIsNeeded(t *testing.T) {
+	for name, resumes := range map[string]bool{"somebody lacks it": true, "nobody does": false} {
+		t.Run(name, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				ada, sender := d.join(d.admission("ada")), d.join(d.admission("sender"))
+				const burst = owner.SnapshotGrowth/room.MaxMessage + 10
+				ada.hangUp()
+				for range burst {
+					sender.submit(messageOf(room.MaxMessage))
+					d.w.Run(5 * ms)
+				}
+				d.w.Run(100 * ms)
+				fetched := 0
+				d.move(func(owner *Worker) {
+					owner.Kill()
+					for _, sw := range d.w.Workers {
+						sw.Memory.Note(0.7)
+						sw.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
+							fetched += len(m.GetHistory().GetRecords())
+							sw.FromStore(shard, m)
+						}
+					}
+				})
+				sender = sender.resume()
+				expect(t, "the records that were fetched unasked", fetched, 0)
+				if resumes {
+					ada = ada.resume()
+					d.w.Run(8 * time.Second)
+					expect(t, "her messages", len(ada.heard()), burst)
+					return
+				}
+				d.about("ada", `leave {}`)
+				d.w.Run(owner.RetentionWindow + 2*owner.SnapshotInterval)
+				expect(t, "the records that were fetched in the end", fetched, 0)
+				expect(t, "the store has dropped them", d.log().First > burst, true)
+			})
+		})
+	}
+}
+
+// lastBill returns the one summary that the log has, after any recount.
+func lastBill(entries []*logpb.Entry) *signalpb.Summary {
+	var bills []*signalpb.Summary
+	for _, entry := range entries {
+		if len(entry.Summaries) > 0 {
+			bills = entry.Summaries
+		} else if recount := entry.GetRecount(); recount != nil {
+			bills = recount.Summaries
+		}
+	}
+	return bills[0]
+}
+
+func TestWhatPassesWhileALeaveIsPendingIsBilled(t *testing.T) {
+	w := New(1, room.Open(room.Version).GetOpened())
+	w.chatty, w.loss = false, 0
+	r := w.Rooms[0]
+	w.Run(10 * second)
+	c := r.Clients[0]
+	r.mayLeave = c.id
+	r.trouble(time.Hour) // The checker does not expect a sender to leave.
+	w.Store.Depose(20 * second)
+	c.submit(&signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{}}})
+	w.Run(19 * second)
+	passed := c.transport.passed
+	w.Run(3 * second)
+	w.Verdict(t)
+	if bill := lastBill(r.loggedEntries()); bill.Usage.UplinkBytes < passed.Uplink || bill.Usage.UplinkBytes > c.transport.passed.Uplink || bill.Seconds < 29 {
+		t.Errorf("%+v bytes had passed a second before the outage ended, and she is billed {%v}", passed, bill)
+	}
+}
+
+func TestTheAppIsToldOfTheTimeForWhichAnEndWasPending(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		app := d.listen(t)
+		admission := d.admission("host")
+		admission.Grants.Moderate = true
+		host := d.join(admission)
+		d.w.Store.Depose(20 * second)
+		host.submit(changeOf(`end {}`))
+		d.w.Run(22 * second)
+		app.waitUntil("the end", func() bool { return app.has("desk:room.ended") })
+		expect(t, "the seconds of her stay", app.seconds, 20)
+	})
+}
+
+func TestALeaveThatAnOutageHeldUpEndsTheStayWhenItWasWanted(t *testing.T) {
+	for name, leave := range map[string]func(*desk, *deskSession){
+		"it is pending": func(d *desk, s *deskSession) {
+			s.submit(changeOf(`leave {}`))
+			d.w.Run(22 * second)
+		},
+		"her gateway asks after the outage": func(d *desk, s *deskSession) {
+			d.w.Run(22 * second)
+			request := &signalpb.Request{Counter: 1, Change: changeOf(`leave {}`)}
+			s.link.Send(&clusterpb.ToWorker{Session: s.id, Kind: &clusterpb.ToWorker_Request{Request: request}, GoodbyeAgeMs: 22_000})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				ada := d.join(d.admission("ada"))
+				d.w.Run(5 * second)
+				d.w.Store.Depose(20 * second)
+				leave(d, ada)
+				d.w.Run(second)
+				expect(t, "the seconds of her stay", lastBill(d.entries()).Seconds, 5)
+			})
+		})
+	}
+}
+
+func (d *desk) entries() (all []*logpb.Entry) {
+	log := d.log()
+	for i, record := range log.Records {
+		all = append(all, orPanic(room.EntryOf(log.First+uint64(i), record)))
+	}
+	return all
+}
