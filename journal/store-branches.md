@@ -54,4 +54,5 @@ Each row is one set of disks that two pasts can leave. The nodes see only the di
 | The same, but the third has a higher name, or a later era | The third is abandoned | The two are old copies, or one is and the other had lagged | They wait, since going on from either side loses changes in one past |
 | Most are in a history that the third's stamp lacks, and the previous release wrote that stamp | That release dropped the history from its list | The third is abandoned | They wait |
 
-A node of the previous release that leads a comparison makes none of these checks.
+We tried a stricter rule for the second row: go on without a later era if most disks are in one lineage that is named above all that it has heard of. `TestAnAbandonedEraStopsNoShard` then passed, and so did 20,000 random schedules.
+But the other past only takes more steps than those reach: an era begins on a lagging disk while the clock is behind, one node misses its write, and another returns on an old disk. `TestAnEraThatOnlySeemsAbandonedLosesNoWrite` plays that, and the rule lost the write. So the nodes still wait.

@@ -18,7 +18,7 @@ import (
 // at any batch.
 const (
 	plainFormat = 1
-	// chunkedFormat marks the batches that use the chunked write, which older builds cannot read.
+	// chunkedFormat marks the batches that use the chunked write.
 	chunkedFormat = 2
 	// newEraFormat marks a batch that takes rooms into a new era. In the other formats a new era drops them.
 	newEraFormat = 3
@@ -48,7 +48,7 @@ const opPiece = 5
 // opPage belongs to no room either. It has the key of a page of saved rooms, and all of that page.
 const opPage = 6
 
-// endedBit is Traits.Ended. It lies above the 32 bits of Participants, where older builds drop it.
+// endedBit is Traits.Ended. It lies above the 32 bits of Participants.
 const endedBit = 1 << 32
 
 func (t Traits) appendTo(b []byte) []byte {
@@ -151,10 +151,10 @@ func (h *Header) SetList(list *logpb.ShardList) {
 // Header.NoticeOwed is a 1 in the bits above a refusal's age. Earlier builds wrote other values there too.
 const noticeShift = 60
 
-// While a roll call is owed, 1 plus KeptGeneration lies above the 32 bits of Shard, where version 5 drops it.
+// While a roll call is owed, 1 plus KeptGeneration lies above the 32 bits of Shard.
 const rollCallShift = 32
 
-// refusalMemory is in microseconds. The age of a refusal lies above the 32 bits of Shards, where older builds drop it.
+// refusalMemory is in microseconds. The age of a refusal lies above the 32 bits of Shards.
 const refusalMemory, refusalShift = 60_000_000, 32
 
 func (h *Header) appendTo(b []byte, format uint64) []byte {

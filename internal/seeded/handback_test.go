@@ -156,29 +156,31 @@ func TestALockOutlastsAnOwnerThatHasNoStandbyAndMissesTheRollCall(t *testing.T) 
 	})
 }
 
-// The owner was replaced in the history that is lost, and no worker that knows of that is left.
 func TestWebhookIDsRiseUnderAnOwnerWhoseSuccessorWasLostWithTheLog(t *testing.T) {
-	atDesk(t, func(d *desk) {
-		d.w.Store.callsRoll = true
-		app := d.listen(t)
-		d.arrive(d.asking("host"))
-		kept := d.claim().GetEpoch()
-		restore, zombie := d.backUpDisks(), d.makeZombie()
-		d.arrive(d.asking("ada"))
-		lost := app.idOfJoin("ada", 1)
-		d.inTheOutage(func() {
-			for _, w := range d.w.Workers {
-				if w != zombie {
-					w.Kill()
-				}
+	atDesk(t, func(d *desk) { d.loseASuccessorAndItsWebhooks(t) })
+}
+
+// The owner was replaced in the history that is lost, and no worker that knows of that is left.
+func (d *desk) loseASuccessorAndItsWebhooks(t *testing.T) {
+	d.w.Store.callsRoll = true
+	app := d.listen(t)
+	d.arrive(d.asking("host"))
+	kept := d.claim().GetEpoch()
+	restore, zombie := d.backUpDisks(), d.makeZombie()
+	d.arrive(d.asking("ada"))
+	lost := app.idOfJoin("ada", 1)
+	d.inTheOutage(func() {
+		for _, w := range d.w.Workers {
+			if w != zombie {
+				w.Kill()
 			}
-			zombie.shards.isolated = false
-		})
-		restore()
-		d.arrive(d.asking("bo"))
-		d.w.Require(d.claim().GetEpoch() == kept, "schedule", "the room has been claimed again")
-		expect(t, "later ids are higher", app.idOfJoin("bo", 1) > lost, true)
+		}
+		zombie.shards.isolated = false
 	})
+	restore()
+	d.arrive(d.asking("bo"))
+	d.w.Require(d.claim().GetEpoch() == kept, "schedule", "the room has been claimed again")
+	expect(t, "later ids are higher", app.idOfJoin("bo", 1) > lost, true)
 }
 
 // A drain keeps the room's generation, and a crash does not.

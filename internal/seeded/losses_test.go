@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/worker/owner"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -226,4 +228,49 @@ func (d *desk) entries() (all []*logpb.Entry) {
 		all = append(all, orPanic(room.EntryOf(log.First+uint64(i), record)))
 	}
 	return all
+}
+
+func TestAWorkerThatForwardsOnWithNoStoreIsBilledThoughItsLastReadingsAreLost(t *testing.T) {
+	knownbug.Expect(t, "bytes have passed, and she is billed")
+	billStays(t, 0.02, func(w *World, r *Room) {
+		w.losesReadings = true
+		w.Run(20 * second)
+		owner := r.Owner()
+		for _, sw := range w.Workers {
+			if sw != owner {
+				sw.exit()
+			}
+		}
+		w.Run(2 * second)
+		owner.Isolate(time.Hour)
+		r.trouble(w.Now + 20*second)
+		w.after(12*second, nil, w.addWorker)
+		w.Run(20 * second)
+	})
+}
+
+// Version 6 has no floors for ids.
+func TestWebhookIDsRiseAfterARestoreInAnUnfinishedUpgrade(t *testing.T) {
+	knownbug.Expect(t, "later ids are higher")
+	atDesk(t, func(d *desk) {
+		d.foundAtPreviousVersion()
+		d.loseASuccessorAndItsWebhooks(t)
+	})
+}
+
+func TestADrainWhoseClaimCommitsAsTheStoreRebootsKeepsItsKeys(t *testing.T) {
+	knownbug.Expect(t, "the breaks that drop its keys")
+	atDesk(t, func(d *desk) {
+		s := d.w.Store
+		s.callsRoll = true
+		d.arrive(d.asking("ada"))
+		old, successor := d.claim(), d.standby()
+		s.betweenLeaders(func() {
+			s.commitChange(func(b *roomlog.PendingBatch) {
+				b.PutClaim(d.room, &logpb.Claim{Owner: successor.self, Cause: logpb.Claim_CAUSE_DRAINED, Lineage: old.Lineage})
+			})
+			s.lineage++
+		})
+		expect(t, "the breaks that drop its keys", len(d.state().Snapshot().GetBreaks()), 0)
+	})
 }

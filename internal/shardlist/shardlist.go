@@ -36,7 +36,7 @@ func Keeps(list *logpb.ShardList, shards []*logpb.ShardList_Shard) bool {
 	return len(shards) >= len(serving) && slices.Equal(Stores(shards[:len(serving)]), serving)
 }
 
-// SameSeries reports whether two lists differ only by added shards. The previous release named no series, and hashed all names anew for each list.
+// SameSeries reports whether two lists differ only by added shards. An early release stored no series, and hashed all names anew for each list.
 func SameSeries(a, b *logpb.ShardList) bool {
 	base := func(list *logpb.ShardList) []uint64 { return Stores(list.GetShards()[:LayoutOf(list).Base]) }
 	return a.GetSeries() == b.GetSeries() && slices.Equal(base(a), base(b))

@@ -19,7 +19,7 @@ type doubted struct {
 	list *logpb.ShardList
 }
 
-// mayBeRestored reports whether an earlier list that fits the settings could be a later one too. The last release dated none of its lists.
+// mayBeRestored reports whether an earlier list that fits the settings could be a later one too. Lists from before version 6 have no date.
 func (l *layout) mayBeRestored(list *logpb.ShardList) bool {
 	starting := l.list() == nil && l.set.cfg.Hello.GetGateway() != ""
 	return starting && list.GetGeneration() != 0 && l.silentOutside(list) != nil

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/health"
+	"github.com/lanternwork/lantern/internal/knownbug"
 )
 
 func TestSlowQuorumKeepsItsLeader(t *testing.T) {
@@ -156,5 +157,25 @@ func TestAFollowerWhoseDiskIsStuckIsNotElected(t *testing.T) {
 			t.Errorf("a change waited %v", waited)
 		}
 		s.checkAcknowledged(workers...)
+	})
+}
+
+// Until a write returns, a disk that hangs is just like a slow one, for which nothing may be refused.
+func TestChangesAreRefusedWithinASecondIfMostDisksHang(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "changes are still taken")
+	inVirtualTime(t, 3, func(t *testing.T, s *virtualShard) {
+		s.populate(1, 1)
+		for _, n := range s.followers() {
+			n.setDiskDelay(20 * time.Second)
+		}
+		time.Sleep(time.Second)
+		if s.gateway.Available(0) {
+			t.Error("changes are still taken")
+		}
+		time.Sleep(5 * time.Second)
+		if s.gateway.Available(0) {
+			t.Error("after 6 s the shard counts as slow")
+		}
 	})
 }

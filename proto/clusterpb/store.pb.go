@@ -1804,15 +1804,11 @@ type LeaderHeartbeat struct {
 	Store   uint64 `protobuf:"fixed64,6,opt,name=store,proto3" json:"store,omitempty"`
 	Era     uint32 `protobuf:"varint,7,opt,name=era,proto3" json:"era,omitempty"`
 	Lineage uint64 `protobuf:"varint,8,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	// Only a leader of the previous release reads this, in a last_leader_heartbeat.
-	RaftTerm uint64 `protobuf:"varint,9,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
 	// The era began on empty disks.
 	Founded bool `protobuf:"varint,140,opt,name=founded,proto3" json:"founded,omitempty"`
 	// When the era began, on the shard's clock, or 0 if that was before version 7.
 	EraBeganUs int64 `protobuf:"varint,1015,opt,name=era_began_us,json=eraBeganUs,proto3" json:"era_began_us,omitempty"`
-	// The same as cluster_version, for builds of version 3.
-	RoomVersion uint32 `protobuf:"varint,70,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
-	// The cluster version that the shard has committed. A leader of version 3 leaves it out.
+	// The cluster version that the shard has committed.
 	ClusterVersion uint32 `protobuf:"varint,71,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The version of the list of shards that the shard has committed, or 0 if it has none.
 	ListVersion uint64 `protobuf:"varint,100,opt,name=list_version,json=listVersion,proto3" json:"list_version,omitempty"`
@@ -1910,13 +1906,6 @@ func (x *LeaderHeartbeat) GetLineage() uint64 {
 	return 0
 }
 
-func (x *LeaderHeartbeat) GetRaftTerm() uint64 {
-	if x != nil {
-		return x.RaftTerm
-	}
-	return 0
-}
-
 func (x *LeaderHeartbeat) GetFounded() bool {
 	if x != nil {
 		return x.Founded
@@ -1927,13 +1916,6 @@ func (x *LeaderHeartbeat) GetFounded() bool {
 func (x *LeaderHeartbeat) GetEraBeganUs() int64 {
 	if x != nil {
 		return x.EraBeganUs
-	}
-	return 0
-}
-
-func (x *LeaderHeartbeat) GetRoomVersion() uint32 {
-	if x != nil {
-		return x.RoomVersion
 	}
 	return 0
 }
@@ -4778,7 +4760,7 @@ type Shard struct {
 	Workers []*WorkerStatus        `protobuf:"bytes,4,rep,name=workers,proto3" json:"workers,omitempty"`
 	Rooms   []*RoomStatus          `protobuf:"bytes,5,rep,name=rooms,proto3" json:"rooms,omitempty"`
 	Nodes   []*NodeStatus          `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// The cluster version that the shard has committed. A leader of version 3 leaves it out.
+	// The cluster version that the shard has committed.
 	Version uint32 `protobuf:"varint,100,opt,name=version,proto3" json:"version,omitempty"`
 	// Names the servers that keep an upgrade from being finished.
 	Older []string         `protobuf:"bytes,101,rep,name=older,proto3" json:"older,omitempty"`
@@ -5363,7 +5345,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x0fmedia_addresses\x18* \x03(\tR\x0emediaAddresses\x12\x12\n" +
 	"\x04cell\x18, \x01(\rR\x04cell\x12&\n" +
 	"\x0eserved_lineage\x18\xa0\x06 \x01(\x04R\rservedLineageJ\x04\b\n" +
-	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b+\x10,\"\xe9\x03\n" +
+	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b+\x10,\"\xb5\x03\n" +
 	"\x0fLeaderHeartbeat\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bprogress\x18\x02 \x01(\x04R\bprogress\x12\x17\n" +
@@ -5373,18 +5355,17 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"writeGapUs\x12\x14\n" +
 	"\x05store\x18\x06 \x01(\x06R\x05store\x12\x10\n" +
 	"\x03era\x18\a \x01(\rR\x03era\x12\x18\n" +
-	"\alineage\x18\b \x01(\x04R\alineage\x12\x1b\n" +
-	"\traft_term\x18\t \x01(\x04R\braftTerm\x12\x19\n" +
+	"\alineage\x18\b \x01(\x04R\alineage\x12\x19\n" +
 	"\afounded\x18\x8c\x01 \x01(\bR\afounded\x12!\n" +
 	"\fera_began_us\x18\xf7\a \x01(\x03R\n" +
-	"eraBeganUs\x12!\n" +
-	"\froom_version\x18F \x01(\rR\vroomVersion\x12'\n" +
+	"eraBeganUs\x12'\n" +
 	"\x0fcluster_version\x18G \x01(\rR\x0eclusterVersion\x12!\n" +
 	"\flist_version\x18d \x01(\x04R\vlistVersion\x12\x1f\n" +
 	"\n" +
 	"generation\x18\xc8\x01 \x01(\rR\n" +
 	"generation\x12&\n" +
-	"\x0eawaits_workers\x18\x8f\a \x01(\bR\rawaitsWorkers\"\x83\x01\n" +
+	"\x0eawaits_workers\x18\x8f\a \x01(\bR\rawaitsWorkersJ\x04\b\t\x10\n" +
+	"J\x04\bF\x10G\"\x83\x01\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
 	"\x05owner\x18\x03 \x01(\v2\x13.lantern.log.WorkerR\x05owner\x128\n" +

@@ -107,8 +107,7 @@ func (d *directory) stillTrue(changes []roomlog.Change) (rooms []*clusterpb.Owne
 // knows reports whether the log has every change since a cursor.
 func (d *directory) knows(cursor *clusterpb.DirectoryCursor) bool {
 	_, known := d.table.ChangesAfter(cursor.GetRevision())
-	// A gateway of the previous release names no lineage.
-	sameLineage := cursor.GetLineage() == d.lineage || cursor.GetLineage() == 0
+	sameLineage := cursor.GetLineage() == d.lineage
 	return known && sameLineage && cursor.GetRevision() != 0 && cursor.GetEra() == d.table.Header().Era
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/placement"
 )
 
@@ -42,4 +43,13 @@ func TestALeaderThatSawAGatewayFreezeWaitsForItsPeople(t *testing.T) {
 // Bug 4153. The gateway has a link to the new leader's node, but never greets the term.
 func TestANewLeaderWaitsForThePeopleOfAFrozenGateway(t *testing.T) {
 	drainBehindAFrozenGateway(t, (*service).elect)
+}
+
+// The gateway froze before this node started, and so has no link to it.
+func TestANodeThatHasJustStartedWaitsForThePeopleOfAFrozenGateway(t *testing.T) {
+	knownbug.Expect(t, "the room moved away from people behind a frozen gateway")
+	drainBehindAFrozenGateway(t, func(s *service) {
+		s.gateways = nil
+		s.elect()
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/health"
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -206,4 +207,14 @@ func TestANodeThatWasCutOffFromAnOwnerGoesByTheLastLeader(t *testing.T) {
 		heard.Closed, heard.Silence = true, s.now.Sub(time.UnixMicro(heard.Heartbeat.TimeUs))
 		s.view[0] = heard
 	})
+}
+
+// No node runs to hear it, and its room has no standby.
+func TestAnOwnerThatDiesWhileTheWholeStoreIsDownIsBilledUntilThen(t *testing.T) {
+	knownbug.Expect(t, "the claim's time for the last owner is")
+	s, addSpare := withNoSpare(t)
+	died := s.now.Add(10 * time.Second)
+	s.restartAfter(20 * time.Second)
+	addSpare()
+	s.expectLastRan(died, func() { s.view[0] = health.Observation{ID: 1, Silence: s.now.Sub(s.term.woke)} })
 }

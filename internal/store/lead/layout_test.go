@@ -137,7 +137,7 @@ func TestAShardThatCannotTakeALaterListAnswersForNoName(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s, later := newListedService(t), twoShards(false)
 			s.create("g: reply w1/1")
-			later.Series = series // The previous release named none.
+			later.Series = series // An early release stored none.
 			s.term.Handle(s.g, &clusterpb.ToStore{Kind: &clusterpb.ToStore_StartList{StartList: &clusterpb.StartList{List: later}}})
 			s.commit("g: FAILURE_REFUSED")
 			s.create("g: FAILURE_WRONG_SHARD")

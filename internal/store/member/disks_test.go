@@ -163,7 +163,7 @@ func TestWhichDiskHasANamesVote(t *testing.T) {
 		"the new disk has the vote":        {replication.Members{voter(fresh)}, fresh},
 		"the same disk is between runs":    {replication.Members{learner(old)}, old},
 		"it has given up an attempt":       {nil, old},
-		"the last release wrote this list": {replication.Members{voter(0)}, 0},
+		"an early release wrote this list": {replication.Members{voter(0)}, 0},
 	} {
 		if got := diskOf("a", c.members, old); got != c.want {
 			t.Errorf("%s: got %d", name, got)

@@ -69,7 +69,7 @@ func (k *keeper) redeem(claimed claim) error {
 	switch {
 	case k.closed:
 		return errKeeperClosed
-	case claimed.Claimant != 0 && k.redeemed[claimed.ID] == claimed.redemption:
+	case k.redeemed[claimed.ID] == claimed.redemption:
 		return nil
 	case !found || kept == nil && !claimed.Marked:
 		return errors.New("no such receipt")

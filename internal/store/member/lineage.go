@@ -41,7 +41,7 @@ func (e evidence) lineage() uint64 {
 	return 0
 }
 
-// hasBeenIn takes the lineage of a log that is no older than this one. A node of the previous release tells only its last term.
+// hasBeenIn takes the lineage of a log that is no older than this one. A stamp of an early release names none, and so shows only its last term.
 func (e evidence) hasBeenIn(lineage uint64) bool {
 	return slices.Contains(e.Lineages, lineage) || len(e.Lineages) == 0 && e.Term >= lineage
 }
@@ -50,7 +50,7 @@ func (e evidence) hasBeenIn(lineage uint64) bool {
 // its rank does not settle that. Either most disks have been in its lineage, or it has been in that of every other log.
 func checkBranch(present []status, best status) error {
 	if len(best.Disk.Lineages) == 0 {
-		return nil // The previous release gives no proof.
+		return nil // The stamp of an early release gives no proof.
 	}
 	lineage, witnesses := best.Disk.lineage(), 0
 	var rivals []string
@@ -79,7 +79,7 @@ type comparison struct {
 	Term  uint64
 	// NewEra means that it began an era.
 	NewEra bool `json:",omitempty"`
-	// Earlier names the latest lineages that the log had been in before that era. The previous release drops it.
+	// Earlier names the latest lineages that the log had been in before that era. An early release's stamp lacks it.
 	Earlier []uint64 `json:",omitempty"`
 	// Founding is kept here until the first batch has committed it.
 	Founding
@@ -124,7 +124,7 @@ func (all comparisons) after(lineage uint64) comparison {
 	return all.last()
 }
 
-// sum leaves out NewEra, Earlier and Founding, so that the previous release accepts the stamp.
+// sum leaves out NewEra, Earlier and Founding, as the stamps of all releases do.
 func (all comparisons) sum() string {
 	if len(all) == 0 {
 		return ""
@@ -145,9 +145,6 @@ func (m *Member) Lineage() (store, lineage uint64) {
 	from := m.running().origin
 	return from.Store, from.Term
 }
-
-// Term is at most the Raft term of any entry that this node goes on to propose.
-func (m *Member) Term() uint64 { return m.Raft().Status().File.Vote().Term }
 
 // Kept returns the last revision of the log that the nodes kept when they last compared theirs, or 0 if that is not known.
 func (m *Member) Kept() uint64 { return m.running().origin.Past.last().After.Index }

@@ -178,8 +178,7 @@ func TestADiskFromAnAbandonedEraReplacesNoOther(t *testing.T) {
 	s.checkWhole(era, s.nodes...)
 }
 
-// That release drops the lineages between a stamp's first and its last, and tells of none.
-func TestANodeOfThePreviousReleaseVouchesForTheBestLog(t *testing.T) {
+func TestADiskWhoseStampNamesNoLineageVouchesForTheBestLog(t *testing.T) {
 	disk := func(name string, term uint64, lineages ...uint64) status {
 		return status{Name: name, Disk: evidence{holding: holding{Holders: []string{"a", "b", "c"}}, Term: term, Index: 9, Lineages: lineages}}
 	}

@@ -65,7 +65,7 @@ type claim struct {
 // redemption is a claim and its repeats, which have the same Claimant.
 type redemption struct {
 	receipt
-	Claimant uint64 `json:",omitempty"`
+	Claimant uint64
 }
 
 // openRedemption is one that its keeper may have granted, though no answer came.

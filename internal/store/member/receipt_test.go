@@ -330,13 +330,11 @@ func TestNodesWhoseFoldersWereSwappedSayWhyTheyWait(t *testing.T) {
 
 func TestOnlyItsFirstClaimantGetsAReceiptAgain(t *testing.T) {
 	r, left := newKeeper(nil, nil), receipt{ID: 7}
-	for _, first := range []uint64{0, 1} {
-		must(t, r.keep(deposit{Receipt: left}))
-		must(t, r.redeem(claim{redemption: redemption{left, first}}))
-		for second := range uint64(3) {
-			if err := r.redeem(claim{redemption: redemption{left, second}}); (err == nil) != (first != 0 && second == first) {
-				t.Errorf("claimant %d after claimant %d gets %v", second, first, err)
-			}
+	must(t, r.keep(deposit{Receipt: left}))
+	must(t, r.redeem(claim{redemption: redemption{left, 1}}))
+	for second := range uint64(3) {
+		if err := r.redeem(claim{redemption: redemption{left, second}}); (err == nil) != (second == 1) {
+			t.Errorf("claimant %d after claimant 1 gets %v", second, err)
 		}
 	}
 }

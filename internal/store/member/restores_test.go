@@ -33,6 +33,24 @@ func TestRandomSchedulesOfRestores(t *testing.T) {
 	}
 }
 
+// The random schedules rarely come here. Two disks are in a lineage that the clock puts after all that the third has heard of, and yet the third is the present one.
+func TestAnEraThatOnlySeemsAbandonedLosesNoWrite(t *testing.T) {
+	s := newDiskSim(t, 1, map[string]int{})
+	lagging := s.disks[1]
+	s.now = s.now.Add(time.Hour)
+	s.compare(ruling{})
+	s.write(1)
+	branch := s.disks[0]
+	s.disks[1], s.log, s.acked, s.now = lagging, simDisk{}, nil, s.now.Add(-time.Hour/2)
+	s.compare(ruling{Gone: []string{"a", "c"}})
+	s.write(1)
+	s.disks[0], s.disks[2] = branch, branch // The first is back on an old disk, and the last has missed the write.
+	s.compare(ruling{})
+	if s.log.Store != 0 {
+		t.Error("the nodes go on without an operator")
+	}
+}
+
 // simDisk is a value, so a copy of it is a backup.
 type simDisk struct {
 	storeEra

@@ -15,7 +15,7 @@ type origin struct {
 	Cluster uint64
 	// Term is the least that the node may start at. Lower ones may have had a leader.
 	Term uint64
-	// Past ends with the comparison that began the cluster, unless an older build has dropped it.
+	// Past ends with the comparison that began the cluster, unless an early release wrote the stamp.
 	Past comparisons
 }
 

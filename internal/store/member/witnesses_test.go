@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/store/logfile"
 	"github.com/lanternwork/lantern/internal/storeid"
 )
@@ -129,5 +130,29 @@ func TestALineageEndsAtTheComparisonThatFollowedIt(t *testing.T) {
 		if got := past.after(lineage).After.Index; got != want {
 			t.Errorf("lineage %d was kept through %d, want %d", lineage, got, want)
 		}
+	}
+}
+
+// The two have just what they would after a crash of each, with the third node down.
+func TestStaleMarksServeNothingBeforeAWitnessIsHeard(t *testing.T) {
+	knownbug.Expect(t, "the old disks acknowledge a write")
+	withMarks(t, func(t *testing.T, s *testStore, a, b, third *testNode) {
+		s.goOnElsewhere(a, b)()
+		kill(third)
+		start(a, b)
+		time.Sleep(10 * time.Second)
+		if s.tryWrite() {
+			t.Error("the old disks acknowledge a write")
+		}
+	})
+}
+
+// A restore abandoned the lineage 300, and the clock was set back before the present one began.
+func TestADiskOfAnAbandonedLineageStopsNoRunAfterAClockWasSetBack(t *testing.T) {
+	knownbug.Expect(t, "it stops the run")
+	running := run{origin: origin{storeEra: storeEra{Store: 1, Era: 1}, Term: 200}}
+	abandoned := status{Disk: evidence{storeEra: running.origin.storeEra, Term: 300, Vote: 300, Index: 9, Lineages: []uint64{100, 300}}}
+	if running.isOutdatedBy(abandoned) {
+		t.Error("it stops the run")
 	}
 }
