@@ -40,3 +40,12 @@ So no new rule was needed for a crash, a removal or a mute in between. If the la
 To hold the laptop's answer until the phone's session timed out would leave it dark for 30 s in any case. `TestAJoinWhoseClientVanishesOnceItIsLoggedReplacesNobody` is marked.
 
 A model that tested the fix found that somebody who had come by a move was refused at her rejoin, since the record kept the phone's token. It now gets her own back (`TestSomebodyWhoCameByAMoveJoinsAgainOnceHerReplacementIsWithdrawn`).
+
+## Two joins at once
+
+With syncs of 700 ms, a model that tested real processes had two tabs of her phone join together and give up. The laptop's call ended in 26 of 60 tries. The second join had put out the first, so its withdrawal brought back only that.
+
+**Fix.** While a join that replaces somebody has yet to commit, other joins of that identity wait outside the log. To keep a chain of replaced sessions would have needed a new kind of entry, for the withdrawal of one in its middle.
+`TestTwoJoinsThatAreBothGivenUpEndNoCall` failed without the fix. It costs such a second join one more commit.
+
+**Left.** The laptop comes back by a rejoin, which needs a good token. If hers has expired and her app gives no way to refresh it, her call ends, as it would after any time-out.

@@ -106,6 +106,7 @@ func New(host *Host, shard int, assign *clusterpb.Assign, prepared *Preparation)
 	o.recorders = &recorders{ownership: shared, journal: o.journal, meeting: o.meeting, people: o.people}
 	o.bots = &bots{ownership: shared, journal: o.journal, meeting: o.meeting, people: o.people, offered: map[agents.Key]time.Duration{}}
 	o.reception = &reception{
+		replacing: map[string]bool{},
 		ownership: shared, journal: o.journal, retention: o.retention, people: o.people, audience: o.audience,
 		talkers: o.talkers, qualities: o.qualities, waitingRoom: o.waitingRoom, demands: o.demands, playable: o.playable, transports: o.transports, requests: o.requests,
 		recorders: o.recorders, bots: o.bots, summaries: o.summaries, movers: o.movers,

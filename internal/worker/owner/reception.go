@@ -45,6 +45,8 @@ type reception struct {
 	queue, parked []*Session
 	// unverified counts the refusals that were logged for joins without a good token.
 	unverified meter
+	// replacing has the identities of which a join has put out another connection, and is yet to commit.
+	replacing map[string]bool
 	// seamless says that the room began with a handoff state, and next is the claim that it was handed over to.
 	seamless bool
 	next     *logpb.Claim
@@ -166,7 +168,11 @@ func (r *reception) join(s *Session) {
 	}
 	// What is logged at the start of an outage commits at its end, when its client may long have given up.
 	// That must not cost her the call that she has, so the store first has to show that it commits.
-	if !s.storeConfirmed && r.requests.mayReplace(s) {
+	// A withdrawal brings back only the session that its own join put out, so such joins of one identity also take turns.
+	identity, replaces := identityOf(s), r.requests.mayReplace(s)
+	mayBeLogged := isNew && s.join.Expired == nil && (s.IsRetry() || r.requests.commitsSoon(s.storeHint))
+	awaitsTurn := mayBeLogged && r.replacing[identity]
+	if awaitsTurn || replaces && !s.storeConfirmed {
 		s.storeConfirmed = true
 		r.journal.confirm(func() { r.retry(s) })
 		return
@@ -175,7 +181,7 @@ func (r *reception) join(s *Session) {
 	if logged, refusal := r.requests.join(s); refusal != nil {
 		// She may have been moved before she heard that she was in, or without hearing of it.
 		s.transferToken = r.state.TransferTokenFor(joining.HashSecret(join.Secret))
-		goodToken := join.Expired == nil && !r.state.Barred(identityOf(s), join.Admission.IssuedUs, r.clock())
+		goodToken := join.Expired == nil && !r.state.Barred(identity, join.Admission.IssuedUs, r.clock())
 		if s.transferToken == nil && goodToken && refusal.Code == signalpb.Error_CODE_GONE {
 			s.transferToken = r.state.TransferTokenOfSession(join.Admission)
 		}
@@ -189,6 +195,10 @@ func (r *reception) join(s *Session) {
 	if id == 0 {
 		r.waitingRoom.hold(s, r.park)
 		return
+	}
+	if replaces {
+		r.replacing[identity] = true
+		r.journal.after(func() { delete(r.replacing, identity) })
 	}
 	// A join that was repeated gets the roster of now, which has no messages.
 	reader := room.ReaderOf(r.state.Member(id))
