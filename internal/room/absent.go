@@ -18,7 +18,7 @@ func (s *State) decideAbsent(identity string, change *signalpb.Change) *logpb.En
 }
 
 func (d decision) aboutAbsent(identity string, change *signalpb.Change) *signalpb.Error {
-	switch known := d.Guest(identity) != nil || d.Departed(identity) != nil; {
+	switch known := d.Guest(identity) != nil || d.HasBeenHere(identity); {
 	case len(identity) > MaxIdentity:
 	case change.GetLeave() != nil:
 		d.barAbsent(identity)

@@ -242,7 +242,8 @@ func readmitBeforeTheUpgrade() (*datedRoom, *clusterpb.RestoreLog) {
 func TestARestoreToASoundClusterUndoesNoReadmissionFromBeforeTheUpgrade(t *testing.T) {
 	r, backup := readmitBeforeTheUpgrade()
 	backup.Basis = &clusterpb.RestoreBasis{TakenUs: backup.Basis.TakenUs, Missing: true}
-	if r.command(&clusterpb.Command{Restore: backup}); r.Removal("eve") != nil {
+	r.command(&clusterpb.Command{Restore: backup})
+	if r.Removal("eve") != nil {
 		t.Error("she is barred again")
 	}
 }
@@ -251,7 +252,8 @@ func TestARestoreToASoundClusterUndoesNoReadmissionFromBeforeTheUpgrade(t *testi
 func TestARestoreUndoesNoReadmissionFromBeforeTheUpgrade(t *testing.T) {
 	knownbug.Expect(t, "she is barred again")
 	r, backup := readmitBeforeTheUpgrade()
-	if r.command(&clusterpb.Command{Restore: backup}); r.Removal("eve") != nil {
+	r.command(&clusterpb.Command{Restore: backup})
+	if r.Removal("eve") != nil {
 		t.Error("she is barred again")
 	}
 }

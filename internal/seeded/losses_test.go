@@ -59,7 +59,8 @@ func TestAfterALossOnlyThoseWhoWereStillThereAreBilled(t *testing.T) {
 				restore, resume := d.backUpDisks(), cy.ticketed()
 				ada.ask(`leave {}`)
 				d.w.Run(100 * ms)
-				if d.inTheOutage(d.owner().Kill); want == "cy" {
+				d.inTheOutage(d.owner().Kill)
+				if want == "cy" {
 					d.inTheOutage(d.standby().Kill)
 				}
 				restore()
@@ -134,7 +135,7 @@ func TestASuccessorThatIsShortOfMemoryFetchesOnlyTheHistoryThatIsNeeded(t *testi
 						}
 					}
 				})
-				sender = sender.resume()
+				sender.resume()
 				expect(t, "the records that were fetched unasked", fetched, 0)
 				if resumes {
 					ada = ada.resume()

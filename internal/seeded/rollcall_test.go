@@ -241,7 +241,7 @@ func TestTheSummariesOfAHandBackThatBeganNoEraAreNotBilledLater(t *testing.T) {
 		d.w.Store.callsRoll = false
 		d.about("ada", `leave {}`)
 		disasters["a declared restore"](d)()
-		expect(t, "the summaries", d.billed(), "ada")
+		expect(t, "the summaries", d.billed(), "ada bob") // His is from the readings. The hand-back's would have her again.
 	})
 }
 

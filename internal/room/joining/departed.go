@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/slice"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -144,6 +145,13 @@ func (e *Entrance) Departed(identity string) *logpb.DepartedParticipant {
 		return &logpb.DepartedParticipant{Identity: identity, ExpiresUs: math.MaxInt64, MeetingId: math.MaxUint64}
 	}
 	return last
+}
+
+// HasBeenHere reports whether Departed has more of an identity than the record that its removal has made.
+func (e *Entrance) HasBeenHere(identity string) bool {
+	last := e.Departed(identity)
+	onlyRemoved := last.GetRemoved() && last.Outsider && last.Participant == 0 && e.present.Version() >= version.LostRemovals
+	return last != nil && !onlyRemoved
 }
 
 // LastSession returns what holds for an identity that is in the meeting or has been, or else nil.

@@ -329,7 +329,8 @@ func (s *summaries) recount(slow replica.Proposal) bool {
 		// Somebody whose join was as slow has had no media.
 		if p := s.people[first.Participant]; p != nil && p.member.JoinedUs != 0 {
 			all[i] = s.of(p.member)
-			if all[i].Vanished = first.Vanished; first.Brief {
+			all[i].Vanished = first.Vanished
+			if first.Brief {
 				all[i] = summary.ForBilling(all[i])
 			}
 		}
