@@ -58,6 +58,8 @@ type bench struct {
 	standby *Standby
 	owner   *Agent
 	sent    []sent
+	// flowing says that the owner's present pair brings media.
+	flowing bool
 }
 
 type sent struct {
@@ -92,7 +94,7 @@ func (b *bench) receive(datagram []byte, from Path) {
 	case !m.Parse(datagram) || m.IsCheck() && !m.Verify(Passwords(keys, m.Ufrag())...):
 		b.Fatal("a good message was refused")
 	case m.IsAnswer() && b.owner != nil:
-		b.owner.Answered(&m, from, b.now, b.send)
+		b.owner.Answered(&m, from, !b.flowing, b.now, b.send)
 	case m.IsAnswer():
 		b.standby.Answered(&m, from, b.now, b.send)
 	case b.owner != nil:
@@ -359,6 +361,39 @@ func TestAnOwnerMovesOnlyToABetterPairThatHasAnswered(t *testing.T) {
 	b.check(1, direct)
 	b.answer(direct)
 	b.expectPath(restarted)
+}
+
+// Bug 4800.
+func TestMediaLeavesAWorkingPairBeforeARestartIsNominated(t *testing.T) {
+	nominations := func(checks []sent) []sent {
+		return slices.DeleteFunc(checks, func(s sent) bool { return s.nomination() == 0 })
+	}
+	b := newBench(t)
+	b.takeOver(Claim{Epoch: 1})
+	b.check(1, direct)
+	first := nominations(b.answer(direct))[0].nomination()
+
+	b.flowing = true
+	restarted, worse := pathFrom(100), pathFrom(101)
+	b.check(2, worse)
+	early := b.answer(worse)
+	b.check(2, restarted)
+	early = append(early, b.answer(restarted)...)
+	b.expectPath(restarted)
+	b.owner.Follow(direct, false, b.now, b.send)
+	b.check(2, restarted)
+	if early = append(early, b.pass(nominationDelay, restarted)...); len(nominations(early)) > 0 {
+		t.Error("the nomination could overtake media on the old pair")
+	}
+	if late := nominations(b.pass(time.Minute, restarted)); len(late) != 1 || late[0].to != restarted || late[0].nomination() <= first {
+		t.Errorf("the nominations were %v", late)
+	}
+
+	b.flowing = false
+	b.check(3, turn)
+	if len(nominations(b.answer(turn))) != 1 {
+		t.Error("the way out of a dead pair was held up")
+	}
 }
 
 func TestReplayedChecksMoveNothing(t *testing.T) {

@@ -163,7 +163,7 @@ func (s *Standby) Checked(m *Message, from Path, now time.Duration, send Send) {
 func (s *Standby) Answered(m *Message, from Path, now time.Duration, send Send) bool {
 	e := s.bySeed[binary.BigEndian.Uint64(m.TransactionID[:])]
 	if e != nil {
-		e.agent.Answered(m, from, now, send)
+		e.agent.Answered(m, from, true, now, send)
 		e.due = e.agent.Due()
 	}
 	return e != nil

@@ -128,11 +128,14 @@ func (p *peer) passed(path udp.Path, nominated bool) {
 	case !p.handle.Reached():
 		// Sending starts here, and not at the nomination, which Chromium sends much later.
 		p.reach(path)
-	case nominated && p.partition.now()-p.mediaAt > nominationQuiet:
+	case nominated && p.quiet():
 		p.path = path
 	}
 	p.consent(nominated)
 }
+
+// quiet reports that the present path has brought no media for a while.
+func (p *peer) quiet() bool { return p.partition.now()-p.mediaAt > nominationQuiet }
 
 // admit lets in the datagrams from an address that has passed STUN.
 func (p *peer) admit(from netip.AddrPort) {
@@ -188,10 +191,10 @@ func (p *peer) consent(nominated bool) {
 
 // heardMedia follows a client to wherever its authentic packets now come from.
 func (p *peer) heardMedia(path udp.Path) {
-	if now := p.partition.now(); p.agent == nil || path == p.path {
-		p.path, p.mediaAt = path, now
+	if p.agent == nil || path == p.path {
+		p.path, p.mediaAt = path, p.partition.now()
 	} else {
-		p.agent.Follow(icePath(path), now-p.mediaAt > nominationQuiet, p.partition.clock, p.sendSTUN)
+		p.agent.Follow(icePath(path), p.quiet(), p.partition.clock, p.sendSTUN)
 		p.obeyAgent()
 	}
 }

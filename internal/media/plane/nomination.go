@@ -119,7 +119,7 @@ func (p *peer) checkedAsControlling(m *ice.Message, path udp.Path) {
 
 func (p *peer) receiveAnswer(d *udp.Datagram) {
 	m := &p.partition.loop.message
-	if p.agent != nil && m.Parse(d.Data) && p.agent.Answered(m, icePath(d.Path()), p.partition.clock, p.sendSTUN) {
+	if p.agent != nil && m.Parse(d.Data) && p.agent.Answered(m, icePath(d.Path()), p.quiet(), p.partition.clock, p.sendSTUN) {
 		if ssrcs := m.SSRCs(); ssrcs != nil && p.member != nil && !p.partition.cut {
 			p.confirmUnsignalled(ssrcs, m.Confirmation().Sequence)
 		}

@@ -40,6 +40,8 @@ export class Link {
   uplinkBitrate = Number.POSITIVE_INFINITY;
   /** Added to the downlink alone, which is enough to lengthen the round trip. */
   delayMs = 0;
+  /** Added to that for every socket of the browser's but the newest, as when flows take different routes. */
+  olderSocketsLagMs = 0;
   /** The share of the downlink's datagrams that are lost. */
   loss = 0;
   uplinkLoss = 0;
@@ -78,8 +80,13 @@ export class Link {
       const far =
         mappings.get(browser.port) ??
         this.#open().on("message", (reply) => {
-          if (workerPort !== this.blockedPort && !this.drops(reply) && !this.#deadPorts.has(browser.port))
+          if (workerPort === this.blockedPort || this.drops(reply) || this.#deadPorts.has(browser.port))
+            return;
+          const pass = () =>
             this.#enqueue(reply.length, () => near.send(reply, browser.port, browser.address));
+          const lags = this.olderSocketsLagMs > 0 && browser.port !== [...this.#browserPorts].at(-1);
+          if (lags) setTimeout(pass, this.olderSocketsLagMs);
+          else pass();
         });
       mappings.set(browser.port, far);
       this.onSent(datagram, workerPort);

@@ -68,7 +68,7 @@ afterAll(() => {
   for (const link of links) link.close();
 });
 
-test("standbys are replaced without the loss of a packet", async () => {
+async function replaceStandbysWithoutLoss(): Promise<void> {
   const [before, [owner]] = [await lost(), await both((browser) => browser.worker())];
   const standbys = () => both((browser) => browser.standby());
   const first = await standbys();
@@ -80,6 +80,16 @@ test("standbys are replaced without the loss of a packet", async () => {
     .toBe(true);
   await flowing();
   expect(await lost()).toEqual(before);
+}
+
+test("standbys are replaced without the loss of a packet", replaceStandbysWithoutLoss);
+
+// Bug 4800. Firefox takes a new socket for its new pairs.
+test("nor is one lost that the owner's nomination would overtake", async () => {
+  links[1].olderSocketsLagMs = 30;
+  await replaceStandbysWithoutLoss().finally(() => {
+    links[1].olderSocketsLagMs = 0;
+  });
 });
 
 test("a kill needs no signalling", async () => {
