@@ -123,6 +123,8 @@ export class Peer {
   /** Each ends the wait for a call to the browser that is under way. */
   readonly #waits = new Set<(nothing: undefined) => void>();
   #version = 0;
+  /** How many sections the first offer has, for as long as it can take more. */
+  #firstSections: number | undefined;
   /** How many MIDs will have been used, once the queued negotiations are over. */
   mids: number;
 
@@ -151,7 +153,7 @@ export class Peer {
       warn: (error) => listener.warn(error),
     });
     this.#slots = addSlots(this.connection, transport);
-    this.mids = this.#slots.length;
+    this.mids = this.#firstSections = this.#slots.length;
     this.connection.onconnectionstatechange = () => {
       if (this.connection.connectionState === "connected") {
         this.secured = true;
@@ -186,8 +188,9 @@ export class Peer {
   }
 
   /**
-   * Adds a sender under the given MID, which must be above all earlier ones. Firefox numbers one offer's
-   * new sections in any order once it has stopped ones to reuse, so the sender gets an offer of its own.
+   * Adds a sender under the given MID, which must be above all earlier ones. It joins the first offer if it can,
+   * since a negotiation takes Firefox 100 ms or more. After that it gets an offer of its own: Firefox numbers
+   * one offer's new sections in any order once it has stopped ones to reuse.
    */
   addSender(
     mid: number,
@@ -210,12 +213,21 @@ export class Peer {
     this.#addSlots(mid - this.mids);
     const unused = mid - this.mids;
     this.mids = mid + 1;
-    return this.#enqueue(async () => {
-      await this.#skipMids(unused);
+    const open = () => {
       const transceiver = add(this.connection, codecs, { direction: "sendonly", sendEncodings }, parity);
       // Taking a track away waits for negotiations, and Firefox disables one late, on another thread.
-      const valve = this.listener.valve(transceiver.sender, needsKeyframe);
+      return { transceiver, valve: this.listener.valve(transceiver.sender, needsKeyframe) };
+    };
+    const openAlone = async () => {
+      await this.#skipMids(unused);
+      const opened = open();
       await this.steering.exchange();
+      return opened;
+    };
+    const inFirstOffer = mid === this.#firstSections ? open() : undefined;
+    if (inFirstOffer) this.#firstSections = mid + 1;
+    return this.#enqueue(async () => {
+      const { transceiver, valve } = inFirstOffer ?? (await openAlone());
       if (transceiver.mid !== String(mid)) throw new Error(`a sender got MID ${transceiver.mid}, not ${mid}`);
       this.#senders.set(mid, { transceiver, valve });
     });
@@ -335,6 +347,7 @@ export class Peer {
     ice: (route: Route, offer: string) => Promise<RemoteIce>,
   ): Promise<void> {
     const { connection } = this;
+    this.#firstSections = undefined;
     const offer = await this.#setOffer((await connection.createOffer({ iceRestart })).sdp ?? "");
     const { route } = this;
     const remote = await ice(route, offer);

@@ -127,6 +127,16 @@ describe.each(["chromium", "firefox"] as const)("%s", (engine) => {
     expect(await protocol(ada)).toBe("tcp");
     expect(await bob.connections()).toEqual([1, 1]);
   });
+
+  // Bug 4801.
+  test("a new connection offers its senders at once", async () => {
+    const { link, ada, flowing } = await call(engine, false);
+    link.cut = true;
+    await expect.poll(() => protocol(ada)).toBe("tcp");
+    await flowing();
+    const answer = await ada.page.evaluate(() => probe.connections.at(-1)?.remoteDescription?.sdp ?? "");
+    expect(/^o=\S+ \S+ (\d+)/m.exec(answer)?.[1], "the number of its answers").toBe("1");
+  });
 });
 
 test.each(["chromium", "firefox"] as const)(
