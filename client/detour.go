@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// A client that cannot reach its worker, and has no relay to turn to, takes a detour: the room's standby passes its datagrams on.
-// Each routine check also tries the direct path, and the client returns when that answers.
+// A client that cannot reach its worker, and has no relay to turn to, takes a detour: one of the room's standbys passes its datagrams on.
+// Each routine check also tries the better ways, and the client moves when one of those answers.
 
 func (i *ice) direct(to netip.AddrPort) bool { return slices.Contains(i.candidates, to) }
 
@@ -17,7 +17,7 @@ func (i *ice) detoured() bool { return i.selected.IsValid() && !i.direct(i.selec
 func (i *ice) detours(now time.Duration) (addresses []netip.AddrPort) {
 	t, c := i.t, i.t.c
 	if i.detoured() {
-		addresses = append(addresses, i.selected)
+		addresses = append(i.betterDetours(), i.selected)
 	}
 	// A turn to a relay is a new transport, which needs a gateway and the store.
 	hasRelay := !c.cfg.UDPOnly && len(c.session.route.GetRelayAddresses()) > 0 && c.signal.served()
@@ -31,10 +31,42 @@ func (i *ice) detours(now time.Duration) (addresses []netip.AddrPort) {
 		t.standbys.wantedForDetour = true
 		t.standbys.restart(now)
 	}
-	for _, to := range t.standbys.firstPaired() {
-		if to != i.selected && !i.direct(to) {
+	others := slices.DeleteFunc(t.standbys.paired(), func(candidates []netip.AddrPort) bool { return slices.Contains(candidates, i.selected) })
+	// Each standby that is asked spends one of its detours, so the first gets some time alone.
+	if len(others) > 1 && now-i.asking < 2*probeAfter {
+		others = others[:1]
+	}
+	for _, to := range slices.Concat(others...) {
+		if !i.direct(to) && !slices.Contains(addresses, to) {
 			addresses = append(addresses, to)
 		}
 	}
 	return addresses
+}
+
+// rank orders the ways to the owner: the direct one is 0, and the standbys follow. One that is about to stop is put second, or dismissed.
+func (i *ice) rank(way netip.AddrPort) int {
+	if i.direct(way) {
+		return 0
+	}
+	named := i.t.standbys.named
+	for place, p := range named {
+		if slices.Contains(p.candidates, way) {
+			return 1 + place
+		}
+	}
+	return 1 + len(named)
+}
+
+// betterDetours returns the addresses of the standbys that have a pair, and rank before the present way.
+func (i *ice) betterDetours() []netip.AddrPort {
+	paired := slices.Concat(i.t.standbys.paired()...)
+	return slices.DeleteFunc(paired, func(to netip.AddrPort) bool { return i.direct(to) || i.rank(to) >= i.rank(i.selected) })
+}
+
+// reviewDetour follows any change of the standbys, or of their pairs.
+func (i *ice) reviewDetour(now time.Duration) {
+	if i.detoured() && i.asking == 0 && len(i.betterDetours()) > 0 {
+		i.t.c.alarm.setBy(&i.checkAt, now)
+	}
 }

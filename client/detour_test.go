@@ -62,3 +62,45 @@ func TestAClientThatCannotTurnToItsRelayInAnOutageTakesADetour(t *testing.T) {
 		}
 	})
 }
+
+// goByFirstStandby leaves the client on a detour by worker 2, with a pair to worker 3 as well.
+func (r *rig) goByFirstStandby() {
+	r.nameBothStandbys()
+	r.arrive(r.audio(1, 1), r.audio(1, 2))
+	time.Sleep(probeAfter + silence)
+	r.answerAt(workerOf(2), r.takeDatagrams(stun.IsMessage))
+	r.answerAt(workerOf(2), r.takeDatagrams(stun.IsMessage))
+	r.arrive(r.audio(1, 3))
+	r.wantSendingTo(2)
+}
+
+// Bug 4132.
+func TestAClientOnADetourMovesToANewFirstStandbyAtOnce(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.goByFirstStandby()
+		r.say(&signalpb.ServerMessage{Epoch: 1, Kind: &signalpb.ServerMessage_Route{Route: routeWith(1, 3, 2)}})
+		time.Sleep(time.Millisecond)
+		checks := r.takeDatagrams(stun.IsMessage)
+		r.answerAt(workerOf(2), checks)
+		r.wantSendingTo(2)
+		if m := r.answerAt(workerOf(3), checks); m == nil || !m.Contains(wire.AttrDetour) {
+			r.t.Fatalf("the next standby was sent %v", m)
+		}
+		r.wantSendingTo(3)
+	})
+}
+
+// Bug 4130.
+func TestAClientGoesByTheSecondStandbyIfTheFirstLeadsNowhere(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.nameBothStandbys()
+		r.arrive(r.audio(1, 1), r.audio(1, 2))
+		time.Sleep(probeAfter + silence)
+		if r.answerAt(workerOf(3), r.takeDatagrams(stun.IsMessage)) != nil {
+			r.t.Fatal("both were asked at once")
+		}
+		time.Sleep(probeAfter)
+		r.answerAt(workerOf(3), r.takeDatagrams(stun.IsMessage))
+		r.wantSendingTo(3)
+	})
+}

@@ -27,6 +27,12 @@ func (t *transport) followPosted(payload []byte, now time.Duration) {
 		t.ice.unconfirmed = route.Ssrcs
 		t.ice.check(now)
 	}
+	if route.Playable != nil {
+		t.c.followPlayable(route.Playable, now)
+	}
+	for _, demand := range route.Demands {
+		t.c.followDemand(demand)
+	}
 }
 
 // confirmStandby spares the owner from posting a route that has come by signalling.

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -37,5 +39,27 @@ func TestASuccessorThatNamesALeftSSRCIsToldOfTheNewest(t *testing.T) {
 		if !told {
 			t.Errorf("no Confirm names %v", newest)
 		}
+	})
+}
+
+// Bug 4130.
+func TestAPublisherWithNoGatewayFollowsTheWishesInAPostedRoute(t *testing.T) {
+	inCall(t, func(r *rig) {
+		track := r.publish(TrackConfig{
+			Source: signalpb.Source_SOURCE_CAMERA, Layers: []Layer{{Width: 320, Height: 180}, {Width: 640, Height: 360}},
+			OnCodec: func(codec signalpb.Codec) { r.note("%v", codec) }, OnDemand: func(layers uint32) { r.note("layers %b", layers) },
+		})
+		post := func(layers uint32, codecs ...signalpb.Codec) {
+			route := routeOf(1)
+			route.Playable, route.Demands = &signalpb.Playable{Codecs: codecs}, []*signalpb.Demand{{Track: track.ID(), Layers: layers}}
+			posted := must(proto.Marshal(&signalpb.ServerMessage{Epoch: 1, Kind: &signalpb.ServerMessage_Route{Route: route}}))
+			r.step(func(now time.Duration) { r.transport.followPosted(posted, now) })
+		}
+		r.closeWith(signalpb.Error_CODE_RESUME, time.Minute)
+		post(1, signalpb.Codec_CODEC_VP9)
+		post(1, signalpb.Codec_CODEC_VP9)
+		r.wantGiven("event 11", "CODEC_VP9", "layers 1")
+		post(3)
+		r.wantGiven("CODEC_VP8", "layers 11")
 	})
 }

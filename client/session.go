@@ -103,16 +103,9 @@ func (c *Client) apply(conn *connection, m *signalpb.ServerMessage, now time.Dur
 	case *signalpb.ServerMessage_Qualities:
 		c.setQualities(kind.Qualities)
 	case *signalpb.ServerMessage_Demand:
-		for _, t := range c.tracks {
-			if t.id == kind.Demand.GetTrack() {
-				t.setDemand(kind.Demand.GetLayers())
-			}
-		}
+		c.followDemand(kind.Demand)
 	case *signalpb.ServerMessage_Playable:
-		c.session.playable = kind.Playable.GetCodecs()
-		for _, t := range c.tracks {
-			t.followPlayable(now)
-		}
+		c.followPlayable(kind.Playable, now)
 	case *signalpb.ServerMessage_Closed:
 		c.applyClosed(conn, m, now)
 	}

@@ -267,6 +267,14 @@ func (t *Track) newEpoch() {
 	}
 }
 
+func (c *Client) followDemand(demand *signalpb.Demand) {
+	for _, t := range c.tracks {
+		if t.id == demand.GetTrack() {
+			t.setDemand(demand.GetLayers())
+		}
+	}
+}
+
 func (t *Track) setDemand(layers uint32) {
 	if layers != t.demand {
 		t.demand = layers

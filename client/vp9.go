@@ -21,6 +21,13 @@ type recoding struct {
 }
 
 // followPlayable takes the room's word on what everybody can play.
+func (c *Client) followPlayable(playable *signalpb.Playable, now time.Duration) {
+	c.session.playable = playable.GetCodecs()
+	for _, t := range c.tracks {
+		t.followPlayable(now)
+	}
+}
+
 func (t *Track) followPlayable(now time.Duration) {
 	was := t.vp9
 	t.chooseCodec()

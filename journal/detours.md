@@ -31,4 +31,4 @@ The page restarts ICE with new sockets, and lists the owner and, below it, the s
 
 A joiner tries a detour after 1.2 s without an answer. The Go client now does that too.
 
-**Left.** Somebody who cannot reach the standby either needs a relay. A second standby for her alone would need the store to tell a third worker of the room.
+**Left.** Somebody who can reach neither standby needs a relay. Later work added [the second standby, and detours with no gateway](bugs/4130-a-browser-with-no-gateway-stayed-dark.md).

@@ -1,12 +1,14 @@
 package e2e
 
 import (
+	"errors"
 	"net/netip"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lanternwork/lantern/client"
+	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/sim/standstill"
 	"github.com/lanternwork/lantern/token"
 )
@@ -73,5 +75,32 @@ func TestSomebodyWhoLosesHerRouteIsBackWithinTwoSeconds(t *testing.T) {
 	if took > 2*time.Second || eve.owner() != owner {
 		t.Errorf("that is too late, or the room has moved to %s", eve.owner().Name)
 	}
+	keptTheirKeys(t, eve)
+}
+
+// Bug 4132.
+func TestAStandbyStopsOnlyOnceItsDetoursHaveBeenLeft(t *testing.T) {
+	c := startCall(t, 3)
+	p, lost, heard := c.pair(), new(lostRoute), new(senders)
+	eve := c.join("eve", heard.watch, lost.option)
+	eve.watch(0, p.camera, 0)
+	c.standsBy(eve)
+	owner := eve.owner()
+	lost.port.Store(uint32(owner.Media[0].Port()))
+	way := func() *cluster.Process { return c.workerAt(*heard.media.Load()) }
+	var standby *cluster.Process
+	c.await(func() error {
+		standby = way()
+		if standby == owner {
+			return errors.New("she has taken no detour")
+		}
+		return nil
+	})
+	c.check(standby.Drain())
+	receive(t, standby.Exited())
+	if way() == standby {
+		t.Error("her media still went by the standby when that stopped")
+	}
+	eve.plays(p.camera, 0)
 	keptTheirKeys(t, eve)
 }

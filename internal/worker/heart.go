@@ -168,11 +168,13 @@ func (w *Worker) NextHeartbeat() (beat *clusterpb.Heartbeat, drained bool) {
 	if at := time.Duration(h.killedAt.Load()); at != 0 {
 		beat.StopWithinMs = uint32(max((at - now).Milliseconds(), 1))
 	}
-	if !beat.Stopping || beat.Rooms > 0 || w.standsByForAny() {
+	// People on a detour leave it once another first standby has been named.
+	busy := !beat.Stopping || beat.Rooms > 0 || w.Plane.CarriesDetours()
+	if busy || w.standsByForAny() {
 		h.hadRooms = now
 	}
 	w.Census.Report(beat)
-	if !beat.Stopping || beat.Rooms > 0 {
+	if busy {
 		h.hadMeetings = now
 	}
 	h.hadCalls = max(h.hadCalls, w.Census.LastInUse())

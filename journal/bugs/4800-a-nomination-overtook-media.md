@@ -12,4 +12,4 @@ With the old pair 15 ms slower than the new, nearly every restart lost packets. 
 
 **Cost.** A browser that restarts within half a second of losing its path may be heard up to 100 ms later. Takeovers are not touched.
 
-**Left.** An old path that is over 100 ms slower than the new one still loses its last packets.
+**Left.** An old path that is over 100 ms slower than the new one still loses its last packets. So may a Firefox before 152 that receives only sound and sends nothing, since it reports too seldom for its pair to count as working.

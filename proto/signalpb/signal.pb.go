@@ -1348,6 +1348,9 @@ type Route struct {
 	TakesParity bool `protobuf:"varint,60,opt,name=takes_parity,json=takesParity,proto3" json:"takes_parity,omitempty"`
 	// This owner and all later ones read a sequence number in the confirmation of a ufrag.
 	TakesSequence bool `protobuf:"varint,880,opt,name=takes_sequence,json=takesSequence,proto3" json:"takes_sequence,omitempty"`
+	// A route that comes in the media also has what signalling would have told a publisher.
+	Playable      *Playable `protobuf:"bytes,970,opt,name=playable,proto3" json:"playable,omitempty"`
+	Demands       []*Demand `protobuf:"bytes,971,rep,name=demands,proto3" json:"demands,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1534,6 +1537,20 @@ func (x *Route) GetTakesSequence() bool {
 		return x.TakesSequence
 	}
 	return false
+}
+
+func (x *Route) GetPlayable() *Playable {
+	if x != nil {
+		return x.Playable
+	}
+	return nil
+}
+
+func (x *Route) GetDemands() []*Demand {
+	if x != nil {
+		return x.Demands
+	}
+	return nil
 }
 
 type IceServer struct {
@@ -3095,7 +3112,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"hiddenSelf\x12/\n" +
 	"\x06checks\x18\xac\a \x01(\v2\x16.lantern.signal.ChecksR\x06checks\x12,\n" +
 	"\x11confirmed_standby\x18\xad\a \x01(\x06R\x10confirmedStandby\x12)\n" +
-	"\x10redial_spread_ms\x18\xae\a \x01(\rR\x0eredialSpreadMs\"\xa5\x06\n" +
+	"\x10redial_spread_ms\x18\xae\a \x01(\rR\x0eredialSpreadMs\"\x8f\a\n" +
 	"\x05Route\x12\x1c\n" +
 	"\ttransport\x18\x01 \x01(\x04R\ttransport\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1b\n" +
@@ -3124,7 +3141,9 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x18second_standby_addresses\x18\x84\a \x03(\tR\x16secondStandbyAddresses\x12&\n" +
 	"\x0esecond_standby\x18\x85\a \x01(\x06R\rsecondStandby\x12!\n" +
 	"\ftakes_parity\x18< \x01(\bR\vtakesParity\x12&\n" +
-	"\x0etakes_sequence\x18\xf0\x06 \x01(\bR\rtakesSequence\"[\n" +
+	"\x0etakes_sequence\x18\xf0\x06 \x01(\bR\rtakesSequence\x125\n" +
+	"\bplayable\x18\xca\a \x01(\v2\x18.lantern.signal.PlayableR\bplayable\x121\n" +
+	"\ademands\x18\xcb\a \x03(\v2\x16.lantern.signal.DemandR\ademands\"[\n" +
 	"\tIceServer\x12\x12\n" +
 	"\x04urls\x18\x01 \x03(\tR\x04urls\x12\x1a\n" +
 	"\busername\x18\x02 \x01(\tR\busername\x12\x1e\n" +
@@ -3348,27 +3367,29 @@ var file_signalpb_signal_proto_depIdxs = []int32{
 	18, // 37: lantern.signal.Attached.checks:type_name -> lantern.signal.Checks
 	40, // 38: lantern.signal.Route.added_slots:type_name -> lantern.signal.SlotKind
 	9,  // 39: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
-	35, // 40: lantern.signal.Recalled.roster:type_name -> lantern.signal.Roster
-	39, // 41: lantern.signal.Recalled.self:type_name -> lantern.signal.Participant
-	33, // 42: lantern.signal.Recalled.transport:type_name -> lantern.signal.Transport
-	41, // 43: lantern.signal.Recalled.subscriptions:type_name -> lantern.signal.Subscription
-	42, // 44: lantern.signal.Request.change:type_name -> lantern.signal.Change
-	42, // 45: lantern.signal.Request.new_change:type_name -> lantern.signal.Change
-	32, // 46: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
-	37, // 47: lantern.signal.Feed.events:type_name -> lantern.signal.Event
-	18, // 48: lantern.signal.Ping.checks:type_name -> lantern.signal.Checks
-	18, // 49: lantern.signal.Report.checks:type_name -> lantern.signal.Checks
-	43, // 50: lantern.signal.Report.freezes:type_name -> lantern.signal.FreezeReport
-	44, // 51: lantern.signal.Playable.codecs:type_name -> lantern.signal.Codec
-	0,  // 52: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
-	45, // 53: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
-	30, // 54: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
-	1,  // 55: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	22, // 40: lantern.signal.Route.playable:type_name -> lantern.signal.Playable
+	21, // 41: lantern.signal.Route.demands:type_name -> lantern.signal.Demand
+	35, // 42: lantern.signal.Recalled.roster:type_name -> lantern.signal.Roster
+	39, // 43: lantern.signal.Recalled.self:type_name -> lantern.signal.Participant
+	33, // 44: lantern.signal.Recalled.transport:type_name -> lantern.signal.Transport
+	41, // 45: lantern.signal.Recalled.subscriptions:type_name -> lantern.signal.Subscription
+	42, // 46: lantern.signal.Request.change:type_name -> lantern.signal.Change
+	42, // 47: lantern.signal.Request.new_change:type_name -> lantern.signal.Change
+	32, // 48: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
+	37, // 49: lantern.signal.Feed.events:type_name -> lantern.signal.Event
+	18, // 50: lantern.signal.Ping.checks:type_name -> lantern.signal.Checks
+	18, // 51: lantern.signal.Report.checks:type_name -> lantern.signal.Checks
+	43, // 52: lantern.signal.Report.freezes:type_name -> lantern.signal.FreezeReport
+	44, // 53: lantern.signal.Playable.codecs:type_name -> lantern.signal.Codec
+	0,  // 54: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
+	45, // 55: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
+	30, // 56: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
+	1,  // 57: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_signal_proto_init() }

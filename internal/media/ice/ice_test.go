@@ -382,7 +382,8 @@ func TestMediaLeavesAWorkingPairBeforeARestartIsNominated(t *testing.T) {
 	b.expectPath(restarted)
 	b.owner.Follow(direct, false, b.now, b.send)
 	b.check(2, restarted)
-	if early = append(early, b.pass(nominationDelay, restarted)...); len(nominations(early)) > 0 {
+	early = append(early, b.pass(nominationDelay, restarted)...)
+	if len(nominations(early)) > 0 {
 		t.Error("the nomination could overtake media on the old pair")
 	}
 	if late := nominations(b.pass(time.Minute, restarted)); len(late) != 1 || late[0].to != restarted || late[0].nomination() <= first {
@@ -394,6 +395,32 @@ func TestMediaLeavesAWorkingPairBeforeARestartIsNominated(t *testing.T) {
 	if len(nominations(b.answer(turn))) != 1 {
 		t.Error("the way out of a dead pair was held up")
 	}
+}
+
+// Bug 4132.
+func TestACheckOnADetourIsAnsweredWithTheClientsOwnAddress(t *testing.T) {
+	for _, own := range []string{"198.51.100.7:4000", "[2001:db8::7]:4000"} {
+		b, atStandby := newBench(t), new(Message)
+		b.takeOver(Claim{Epoch: 1})
+		atStandby.Parse(checkOf(ada, 1, 1, direct, stun.AttrICEControlled))
+		b.receive(atStandby.PassedOn(netip.MustParseAddrPort(own)), direct)
+		var mapped stun.XORMappedAddress
+		if err := mapped.GetFrom(b.sent[0].Message); err != nil || mapped.String() != own {
+			t.Errorf("the answer names %v, and not %s: %v", mapped, own, err)
+		}
+	}
+}
+
+// Bug 4802.
+func TestAnOwnerPrefersTheDirectPairToADetourThatAnswersLater(t *testing.T) {
+	b, atStandby, detour := newBench(t), new(Message), pathFrom(100)
+	b.takeOver(Claim{Epoch: 1})
+	b.check(1, direct)
+	b.answer(direct)
+	atStandby.Parse(checkOf(ada, 1, 1, direct, stun.AttrICEControlled))
+	b.receive(atStandby.PassedOn(direct.Remote), detour)
+	b.answer(direct, detour)
+	b.expectPath(direct)
 }
 
 func TestReplayedChecksMoveNothing(t *testing.T) {

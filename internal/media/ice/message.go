@@ -21,7 +21,8 @@ const (
 	AttrSSRCs stun.AttrType = 0xc0e7
 	// AttrDetour asks a standby to pass a client's check, and what follows it, to the owner of an epoch.
 	AttrDetour stun.AttrType = 0xc0e8
-	// attrPassedOn is appended by a standby to a controlled client's check, behind the integrity. It only lowers that pair's rank.
+	// attrPassedOn is appended by a standby to a controlled client's check, behind the integrity. It lowers that pair's rank,
+	// and holds the client's address as netip.AddrPort marshals it.
 	attrPassedOn stun.AttrType = 0xc0e9
 	// AttrSequence goes with a client's AttrSSRCs, and holds the Sequence of its Confirmation.
 	AttrSequence stun.AttrType = 0xc0ea
@@ -118,11 +119,29 @@ func (m *Message) Confirmation() *Confirmation {
 	return &Confirmation{Digest: Digest(ssrcs), Sequence: sequence}
 }
 
-// PassedOn returns a copy of a controlled client's check that tells the owner of the detour.
-func (m *Message) PassedOn() []byte {
+// PassedOn returns a copy of a controlled client's check that tells the owner of the detour, and where the check came from.
+func (m *Message) PassedOn(from netip.AddrPort) []byte {
 	marked := stun.Message{Raw: bytes.Clone(m.Raw), Length: m.Length}
-	marked.Add(attrPassedOn, nil)
+	address, _ := from.MarshalBinary() // It never fails.
+	marked.Add(attrPassedOn, address)
 	return marked.Raw
+}
+
+// passedOn reports whether a standby has passed a check on, and returns the client's address if that is named.
+// It reads the datagram itself, since the decoder drops what follows the integrity.
+func (m *Message) passedOn() (client netip.AddrPort, found bool) {
+	const headerSize, attributeHeaderSize = 20, 4
+	end := headerSize
+	for _, a := range m.Attributes {
+		end += attributeHeaderSize + (len(a.Value)+3)&^3
+	}
+	rest := m.Raw[end:]
+	if len(rest) < attributeHeaderSize || stun.AttrType(binary.BigEndian.Uint16(rest)) != attrPassedOn {
+		return client, false
+	}
+	value := rest[attributeHeaderSize:]
+	_ = client.UnmarshalBinary(value[:min(int(binary.BigEndian.Uint16(rest[2:])), len(value))]) // It then stays invalid.
+	return client, true
 }
 
 // Verify reports whether a check or an indication was signed with one of some passwords.
@@ -143,6 +162,10 @@ func (m *Message) Verify(passwords ...string) (ok bool) {
 
 // Answer returns the answer to a verified check from an address. It is good until the next one.
 func (m *Message) Answer(from netip.AddrPort) []byte {
+	// Chromium would take a standby's address for a NAT's, and rank the pair below its dead direct one.
+	if client, _ := m.passedOn(); client.IsValid() {
+		from = client
+	}
 	mapped := &stun.XORMappedAddress{IP: from.Addr().AsSlice(), Port: int(from.Port())}
 	_ = m.reply.Build(&m.Message, stun.BindingSuccess, mapped, m.integrity, stun.Fingerprint) // Only a malformed address could fail.
 	return m.reply.Raw

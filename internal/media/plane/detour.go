@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/pion/stun/v4"
+
 	"github.com/lanternwork/lantern/internal/media/ice"
 	"github.com/lanternwork/lantern/internal/udp"
 )
@@ -18,6 +20,8 @@ const (
 	// A detour ends when either side has been silent for detourIdle. Both speak at least every few seconds.
 	detourIdle   = 10 * time.Second
 	detourBuffer = 1 << 20
+	// An owner sends something every second on the path that it has chosen, so a detour with no media for detourUnused has been left.
+	detourUnused = 1500 * time.Millisecond
 )
 
 // detour passes datagrams between a client and an owner that it cannot reach, as a NAT would.
@@ -106,8 +110,14 @@ func (p *Plane) passBack(way *detour) {
 		moved.sent(size)
 		p.meter.traffic.add(moved)
 		p.sendNow(way.client, buffer[:size])
+		if !stun.IsMessage(buffer[:size]) {
+			p.detoursUsedUntil.set(p.now() + detourUnused)
+		}
 	}
 }
+
+// CarriesDetours reports that somebody's media still goes through this worker.
+func (p *Plane) CarriesDetours() bool { return p.now() < p.detoursUsedUntil.get() }
 
 func (p *Plane) closeDetours() {
 	for _, way := range p.detours.All() {

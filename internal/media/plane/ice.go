@@ -54,7 +54,7 @@ func (in *inlet) dispatchSTUN(l *Loop, d *udp.Datagram, known recipient) bool {
 		p.standby.checked(l, m, d.Path())
 	}
 	if authentic && m.AsksDetour() {
-		l.takeDetour(m.ID, m.Epoch, d.Path(), m.PassedOn())
+		l.takeDetour(m.ID, m.Epoch, d.Path(), m.PassedOn(d.From))
 	}
 	return authentic || !m.IsCheck() && l.passOn(d.From, d.Data)
 }

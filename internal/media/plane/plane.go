@@ -44,6 +44,8 @@ type Plane struct {
 	people atomic.Int32
 	// sendNow is for goroutines other than the loops. It is nil in simulations.
 	sendNow func(udp.Path, []byte)
+	// detoursUsedUntil is renewed by all media that a detour brings a client.
+	detoursUsedUntil instant
 
 	directory directory
 	standby   standby

@@ -100,12 +100,26 @@ func (all *demands) restore() {
 	}
 }
 
-func (all *demands) message(d *demand) *clusterpb.FromWorker {
+func (all *demands) describe(d *demand) *signalpb.Demand {
 	m := &signalpb.Demand{Track: d.track.Id, Layers: 1<<all.allowed(d) - 1}
 	if d.side != fullSide {
 		m.Thumbnail = d.side
 	}
-	return all.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Demand{Demand: m}})
+	return m
+}
+
+func (all *demands) message(d *demand) *clusterpb.FromWorker {
+	return all.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Demand{Demand: all.describe(d)}})
+}
+
+// of returns the demand for somebody's tracks.
+func (all *demands) of(p *person) (described []*signalpb.Demand) {
+	for _, track := range p.tracks {
+		if d := all.byTrack[track]; d != nil {
+			described = append(described, all.describe(d))
+		}
+	}
+	return described
 }
 
 func (all *demands) allowed(d *demand) uint32 { return min(d.layers, cmp.Or(all.ceiling, d.layers)) }

@@ -96,7 +96,7 @@ func New(host *Host, shard int, assign *clusterpb.Assign, prepared *Preparation)
 	o.demands = &demands{ownership: shared, people: o.people, byTrack: map[uint32]*demand{}}
 	o.playable = &playable{ownership: shared, people: o.people, publishers: map[uint32]uint32{}}
 	o.views = &views{ownership: shared, journal: o.journal}
-	o.transports = &transports{ownership: shared, journal: o.journal, people: o.people, media: o.media}
+	o.transports = &transports{ownership: shared, journal: o.journal, people: o.people, media: o.media, demands: o.demands, playable: o.playable}
 	o.attendance = &attendance{ownership: shared, journal: o.journal, people: o.people}
 	o.calls = &calls{ownership: shared, journal: o.journal, audience: o.audience}
 	o.flushes = &flushes{ownership: shared, people: o.people}

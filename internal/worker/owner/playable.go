@@ -56,11 +56,23 @@ func (all *playable) set(codecs media.CodecSet) {
 
 // tell is for a new session.
 func (all *playable) tell(s *Session) {
-	if slices.ContainsFunc(s.person.tracks, func(track uint32) bool { return all.publishers[track] != 0 }) {
+	if all.of(s.person) != nil {
 		s.send(all.message())
 	}
 }
 
+// of returns nil for somebody who has no track with better codecs.
+func (all *playable) of(p *person) *signalpb.Playable {
+	if !slices.ContainsFunc(p.tracks, func(track uint32) bool { return all.publishers[track] != 0 }) {
+		return nil
+	}
+	return all.describe()
+}
+
+func (all *playable) describe() *signalpb.Playable {
+	return &signalpb.Playable{Codecs: all.codecs.Video()}
+}
+
 func (all *playable) message() *clusterpb.FromWorker {
-	return all.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Playable{Playable: &signalpb.Playable{Codecs: all.codecs.Video()}}})
+	return all.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Playable{Playable: all.describe()}})
 }

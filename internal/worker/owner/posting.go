@@ -100,6 +100,11 @@ func (t *transports) postRoute(p *person) {
 	if !p.connected() || !t.takesPosts(p) {
 		return
 	}
-	message, _ := proto.Marshal(&signalpb.ServerMessage{Epoch: t.epoch, Kind: &signalpb.ServerMessage_Route{Route: t.route(p)}}) // A route has nothing that could fail.
+	route := t.route(p)
+	route.Playable, route.Demands = t.playable.of(p), t.demands.of(p)
+	if len(p.sessions) == 0 && len(p.tracks) > 0 {
+		route.UnheardMs = uint32(p.peer.Silence().Milliseconds())
+	}
+	message, _ := proto.Marshal(&signalpb.ServerMessage{Epoch: t.epoch, Kind: &signalpb.ServerMessage_Route{Route: route}}) // A route has nothing that could fail.
 	p.peer.Post(message)
 }

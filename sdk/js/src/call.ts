@@ -487,6 +487,9 @@ export class Call {
     }
     this.session?.noteRoute(kind.value);
     this.media?.posted(epoch, kind.value);
+    const { playable, demands } = kind.value;
+    if (playable) this.publisher.playable(playable);
+    for (const demand of demands) this.publisher.demand(demand);
   }
 
   #observe(observation: Observation): void {
@@ -524,7 +527,7 @@ export class Call {
         break;
       case "quiet":
         if (observation.first) this.session?.probe();
-        else if (!this.media?.heard) this.session?.idle({ covered: this.media?.covered });
+        else if (!this.media?.heard) this.session?.idle({ covered: this.media?.patient });
         this.media?.checkReach(observation.first);
         break;
       case "gap": {

@@ -64,3 +64,15 @@ test("an idle client that loses every other report keeps its path", () => {
 test.each([1500, Number.POSITIVE_INFINITY])("an answer that takes %d ms blames no path", (answerMs) => {
   expect(play(afterFrames(), () => 0, answerMs).join()).not.toContain("lost");
 });
+
+// Bug 4130.
+test.each([
+  ["frames", afterFrames(), 1000],
+  ["reports alone", new Fallback(), 2200],
+])("with no gateway, a silence after %s is judged by its length", (_, fallback, darkAt) => {
+  let now = 0;
+  for (fallback.look(0, now); !fallback.dark(now); fallback.look(0, now)) now += 200;
+  expect(now).toBe(darkAt);
+  fallback.look(1, now);
+  expect(fallback.dark(now)).toBe(false);
+});

@@ -71,6 +71,12 @@ export class Fallback {
     return silentMs >= timeoutMs.idle && !this.changing(now);
   }
 
+  /** With no gateway to ask for a probe, the silence alone must do. Two reports are then missing, unless traffic was steady. */
+  dark(now: number): boolean {
+    const limitMs = idleIntervalMs * (this.#looks >= steadyLooks ? 1 : 2);
+    return now - this.#heardAt >= limitMs && !this.changing(now);
+  }
+
   probed(now: number): void {
     if (this.#askedAt === undefined) return;
     if (now - this.#askedAt < probeLimitMs) this.#answeredAt ??= now;

@@ -82,3 +82,13 @@ test("Firefox checks the standby first, from every one of its addresses", async 
   expect(ice.candidates[0]).toContain(" 2 typ host");
   expect(priority(ice, 2)).toBeLessThan(turnOverTcp);
 });
+
+// Bug 4130.
+test("either standby can be a way to the owner", async () => {
+  const [list, named] = [new Checklist(), route(1, 2, 3)];
+  expect((await list.detour(named, offer)).candidates).toHaveLength(2);
+  const both = await list.detour(named, offer, true);
+  expect([1, 2, 3].map((port) => list.wayBy(priority(both, port)))).toEqual(["direct", "detour", "detour"]);
+  expect(list.promotes(route(3))).toBe(true);
+  expect(list.lacksStandby(route(3, 2))).toBe(true);
+});

@@ -130,11 +130,14 @@ export class Checklist {
     ]);
   }
 
-  /** Lists the owner again, and below it the first standby as a second way there. */
-  detour(route: Route, offer: string): Promise<RemoteIce> {
-    const priority = this.#above(offer);
-    this.#owner = priority + prioritySpan;
-    this.#standbys = [{ number: route.standby, addresses: route.standbyAddresses, priority }];
+  /** Lists the owner again, and below it the first standby, or both, as further ways there. */
+  detour(route: Route, offer: string, both = false): Promise<RemoteIce> {
+    const standbys = standbysOf(route).slice(0, both ? 2 : 1);
+    this.#owner = this.#above(offer) + standbys.length * prioritySpan;
+    this.#standbys = standbys.map((each, place) => ({
+      ...each,
+      priority: this.#owner - (place + 1) * prioritySpan,
+    }));
     const ways = [...candidates(route.addresses, this.#owner), ...candidatesOf(this.#standbys)];
     return this.#list(route, offer, ways, true);
   }
@@ -179,8 +182,11 @@ export class Checklist {
   promotes(route: Route): boolean {
     const promoted = this.#standbys.find(({ addresses }) => addresses.join() === route.addresses.join());
     if (!promoted) return false;
+    // One that was listed for a detour has answered no check, so it must be listed again.
+    this.#standbys = this.#standbys.filter(
+      ({ priority }) => priority > Math.max(promoted.priority, this.#owner),
+    );
     this.#owner = promoted.priority;
-    this.#standbys = this.#standbys.filter(({ priority }) => priority > promoted.priority);
     return true;
   }
 
@@ -195,12 +201,20 @@ export class Checklist {
     return standbysOf(route).some(({ number }) => usable.some((each) => each.number === number));
   }
 
+  /** The standbys that are listed as ways to the owner. */
+  get #detours(): Listed[] {
+    return this.#standbys.filter(({ priority }) => priority < this.#owner);
+  }
+
+  get listsDetour(): boolean {
+    return this.#detours.length > 0;
+  }
+
   /** Tells whether a remote candidate leads to the owner, and how. */
   wayBy(priority: number): Way {
     const within = (best: number) => priority <= best && priority > best - prioritySpan;
     if (within(this.#owner)) return "direct";
-    const detours = this.#standbys.some((each) => each.priority < this.#owner && within(each.priority));
-    return detours ? "detour" : undefined;
+    return this.#detours.some((each) => within(each.priority)) ? "detour" : undefined;
   }
 }
 

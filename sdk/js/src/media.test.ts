@@ -71,6 +71,35 @@ test("a browser that gets only the worker's reports asks for one probe when they
   expect(send).toHaveBeenCalledOnce();
 });
 
+// Bug 4600.
+test.each([
+  ["counts", 1, true],
+  ["does not count", undefined, false],
+])(
+  "an idle browser that %s its standby's checks (%s) waits out a silence: %s",
+  async (_, requestsReceived, waits) => {
+    vi.useFakeTimers();
+    onTestFinished(() => void vi.useRealTimers());
+    const session = { send: vi.fn(), reportAtBeat: vi.fn() } as unknown as Session;
+    const media = new Media(session, {} as Blueprint, "all", { served: () => true } as MediaListener);
+    const stats = {
+      pair: { type: "candidate-pair", remoteCandidateId: "standby", requestsReceived },
+      standby: { address: "standby", port: 1 },
+    };
+    media.peer = {
+      secured: true,
+      route: create(RouteSchema, { addresses: ["worker:1"] }),
+      steering: { astray: async () => false, addresses: ["worker:1"], hasStandby: true },
+      connection: { getStats: async () => new Map(Object.entries(stats)) },
+    } as unknown as Peer;
+    for (let looks = 0; looks < 9; looks++) {
+      await vi.advanceTimersByTimeAsync(200);
+      await media.checkReach(false);
+    }
+    expect([media.heard, media.patient]).toEqual([waits, waits]);
+  },
+);
+
 /** A talker 80 ms from a worker which reports every second, and warns as internal/media/plane does. Her losses begin just after a report. */
 async function talker(loses: { up: boolean; down: boolean; talk?: boolean; gateway?: boolean }) {
   vi.useFakeTimers();
@@ -184,3 +213,16 @@ test.each([
     expect(regather).toHaveBeenCalledTimes(restarts);
   },
 );
+
+// Bug 4803.
+test("a posted route leads to the standby's own pair, though it skips an epoch", () => {
+  const session = { reportAtBeat: vi.fn() } as unknown as Session;
+  const media = new Media(session, {} as Blueprint, "all", {} as MediaListener);
+  onTestFinished(() => media.close());
+  const route = (iceUfrag: string) => create(RouteSchema, { iceUfrag, keyed: true, transport: 1n });
+  const follow = vi.fn(async () => {});
+  media.peer = { secured: true, route: route("first"), follow, close: vi.fn() } as unknown as Peer;
+  media.attached(1n, true, false);
+  media.posted(3n, route("third"));
+  expect(follow).toHaveBeenCalledWith(expect.objectContaining({ iceUfrag: "third" }), true);
+});

@@ -52,7 +52,7 @@ export class Media {
   #broken = false;
   #closed = false;
   #orphaned = false;
-  /** The present epoch directly follows the last one that this client knew of. */
+  /** The present owner can be counted on to have the pair that it kept as a standby. */
   #direct = false;
   /** The next connection is to go through a relay. */
   #relayed = false;
@@ -94,12 +94,17 @@ export class Media {
 
   /** The worker has been heard so lately that no handoff can have been missed, unless a standby would have told of it. */
   get heard(): boolean {
-    return performance.now() - this.#heardAt < idleIntervalMs * (this.covered ? 2 : 1) + reachIntervalMs;
+    return performance.now() - this.#heardAt < idleIntervalMs * (this.patient ? 2 : 1) + reachIntervalMs;
   }
 
   /** A standby could nominate the browser with no gateway, and nothing suggests that its time for that has passed. */
   get covered(): boolean {
     return !!this.peer?.steering.hasStandby && !this.#reach.judge.heardOnlyStandby;
+  }
+
+  /** A silence may be taken for a stall of the page's own network, since a standby would move the browser or tell of a takeover. */
+  get patient(): boolean {
+    return this.covered && this.#reach.judge.seesStandbys;
   }
 
   attached(epoch: bigint, seamless: boolean, resumed: boolean): void {
@@ -187,6 +192,8 @@ export class Media {
     if (!peer || route.transport !== peer.route.transport || epoch < this.#reach.epoch) return;
     this.#postedAt = performance.now();
     if (epoch > this.#reach.epoch) this.attached(epoch, !route.succession.length, false);
+    // Its owner has reached the browser, whichever owners came between.
+    this.#direct = true;
     if (route.confirm) peer.steering.confirmByChecks(route);
     this.route({ ...route, iceServers: peer.route.iceServers });
   }
@@ -260,7 +267,9 @@ export class Media {
     if (!reach.lost && reach.judge.needsProbe(performance.now())) this.stalled();
     if (!(peer.route.relayAddresses.length || peer.steering.canDetour) || peer !== this.peer) return;
     const verdict = this.#fallback.look(readBytesReceived(stats), performance.now());
-    if (verdict === "ask for a probe") this.session.send({ case: "report", value: { probe: true } });
+    const cannotProbe = peer.steering.canDetour && !this.listener.served();
+    if (cannotProbe && this.#fallback.dark(performance.now())) this.#detour(peer);
+    else if (verdict === "ask for a probe") this.session.send({ case: "report", value: { probe: true } });
     else if (verdict === "lost") this.#turnAway(peer);
   }
 
@@ -269,9 +278,10 @@ export class Media {
     const stats = await peer.connection.getStats().catch(() => undefined);
     if (!stats || peer !== this.peer || this.#closed) return;
     const verdict = this.#uplink.warned(unheardMs, probed, readPacketsSent(stats), cameAt);
-    if (this.#fallback.changing(cameAt)) return;
-    if (verdict === "ask for a probe") this.session.send({ case: "report", value: { probe: true } });
-    else if (verdict === "lost") this.#turnAway(peer);
+    if (!verdict || this.#fallback.changing(cameAt)) return;
+    if (!this.listener.served()) this.#detour(peer);
+    else if (verdict === "ask for a probe") this.session.send({ case: "report", value: { probe: true } });
+    else this.#turnAway(peer);
   }
 
   #turnToRelay(): void {
@@ -280,9 +290,14 @@ export class Media {
   }
 
   /** Looks for other ways to a worker that runs. A relay needs the store, and a detour needs UDP, so both are tried. */
-  #turnAway({ route, steering }: Peer): void {
+  #turnAway(peer: Peer): void {
+    if (peer.route.relayAddresses.length) this.#turnToRelay();
+    this.#detour(peer);
+  }
+
+  /** A needless detour does no harm: the owner prefers the direct way, and a standby that has taken over nominates its own. */
+  #detour({ steering }: Peer): void {
     this.#fallback.reset(performance.now());
-    if (route.relayAddresses.length) this.#turnToRelay();
     if (steering.canDetour) steering.detour();
   }
 
@@ -372,7 +387,7 @@ export class Media {
     const peer = new Peer(blueprint, route, this.policy, {
       stateChanged: () => this.#watch(peer),
       wayChanged: () => this.#tellReach(),
-      served: () => this.listener.served(),
+      routeIsCurrent: () => this.listener.served() || performance.now() - this.#postedAt < idleIntervalMs,
       roundTripMs: () => this.session.roundTripMs,
       warn: (error) => this.listener.error(error),
       valve: (...args) => this.listener.valve(...args),

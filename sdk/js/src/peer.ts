@@ -32,8 +32,8 @@ export interface PeerListener {
   stateChanged(): void;
   /** Media may have begun or ended a detour. */
   wayChanged(): void;
-  /** Tells whether an owner serves the connection to the gateway. */
-  served(): boolean;
+  /** Tells whether the route's owner is still heard from, by signalling or by routes in the media. */
+  routeIsCurrent(): boolean;
   roundTripMs(): number;
   warn(error: LanternError): void;
   valve(sender: RTCRtpSender, needsKeyframe: KeyframeRequest): Valve;
@@ -148,7 +148,7 @@ export class Peer {
       settled: () => this.#negotiations,
       enqueue: (step) => this.#enqueue(step),
       describe: (iceRestart, ice) => this.#describe(iceRestart, ice),
-      served: () => listener.served(),
+      routeIsCurrent: () => listener.routeIsCurrent(),
       wayChanged: () => listener.wayChanged(),
       warn: (error) => listener.warn(error),
     });
@@ -170,7 +170,7 @@ export class Peer {
 
   /**
    * Moves to a new worker or to new SSRCs, and resolves when the browser is ready for them.
-   * `direct` says that no owner has come between the last route's and this one's.
+   * `direct` says that a new owner which was a standby still has its pair to the browser.
    */
   follow(route: Route, direct: boolean): Promise<void> {
     const before = this.route;

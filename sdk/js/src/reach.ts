@@ -32,6 +32,11 @@ export class Reach {
   /** When the packets of the probe that was asked for could first come, and by when they should have. */
   #probe: { earliest: number; due: number } | undefined;
 
+  /** The browser shows a standby's checks, which are a page's only sign of a takeover that has passed it by. */
+  get seesStandbys(): boolean {
+    return this.#standbyChecks > 0;
+  }
+
   /** Tells whether one of the worker's regular reports is missing. Somebody who only talks is sent nothing else. */
   needsProbe(now: number): boolean {
     // Statistics that show nothing of the worker would not show a probe either.

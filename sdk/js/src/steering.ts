@@ -26,6 +26,8 @@ const mostAllocations = 90;
 
 type ChooseIce = (route: Route, offer: string) => Promise<RemoteIce>;
 
+const sameStandbys = (a: Route, b: Route) => a.standby === b.standby && a.secondStandby === b.secondStandby;
+
 /** What Steering needs of its Peer. */
 export interface Steered {
   route(): Route;
@@ -35,7 +37,7 @@ export interface Steered {
   enqueue(step: () => Promise<void>): void;
   /** Sets an offer, and an answer with the chosen candidates and credentials. */
   describe(iceRestart: boolean, ice: ChooseIce): Promise<void>;
-  served(): boolean;
+  routeIsCurrent(): boolean;
   /** Media may have begun or ended a detour. */
   wayChanged(): void;
   warn(error: LanternError): void;
@@ -52,6 +54,8 @@ export class Steering {
   #regather = false;
   /** That restart is also to list the standby as a way to the owner. */
   #listsDetour = false;
+  /** The first standby has failed as such a way, so the second is listed too. */
+  #listsSecond = false;
   /** How long the last detour was kept before the direct way was tried, or 0 if media takes none. */
   #detourMs = 0;
   /** Set when a route's SSRCs were last confirmed by a restart. */
@@ -101,8 +105,8 @@ export class Steering {
 
   /** Where media goes. */
   get addresses(): string[] {
-    const { addresses, standbyAddresses } = this.peer.route();
-    return this.detoured ? [...addresses, ...standbyAddresses] : addresses;
+    const { addresses, standbyAddresses, secondStandbyAddresses } = this.peer.route();
+    return this.detoured ? [...addresses, ...standbyAddresses, ...secondStandbyAddresses] : addresses;
   }
 
   /** Call it each time that the connection comes up. */
@@ -121,8 +125,12 @@ export class Steering {
       this.#restart ||= !promoted;
       // Chromium does not replace the pair that it is using, so the same address takes a new socket.
       this.#regather ||= !promoted && route.addresses.join() === before.addresses.join();
-      [this.#listsDetour, this.#detourMs] = [false, 0];
+      [this.#listsDetour, this.#listsSecond, this.#detourMs] = [false, false, 0];
       this.#awaitNomination(promoted ? stallMs : restartTimeoutMs.first);
+    } else if (this.canDetour && this.#checklist?.listsDetour && !sameStandbys(before, route)) {
+      // The one that media goes by may be about to stop.
+      this.#listsSecond = false;
+      this.#planDetour();
     }
     this.#reviewSoon();
     return this.#restart;
@@ -136,9 +144,19 @@ export class Steering {
 
   /** Regathers, and also looks for a way through the standby. The owner prefers the direct one, if both work. */
   detour(): void {
-    this.#listsDetour = true;
-    this.#awaitNomination(restartTimeoutMs.first);
+    // The present detour has failed, if there is one.
+    this.#listsSecond ||= this.detoured;
+    this.#tryWays();
+  }
+
+  #tryWays(): void {
+    this.#planDetour();
     this.regather();
+  }
+
+  #planDetour(): void {
+    this.#restart = this.#regather = this.#listsDetour = true;
+    this.#awaitNomination(restartTimeoutMs.first);
   }
 
   /** Has the next route's SSRCs confirmed by an ICE restart, which is all that a page can say to a worker. */
@@ -202,7 +220,7 @@ export class Steering {
       restart && !oneSided,
       async (route, offer) =>
         (!restart && this.#ice) ||
-        checklist?.[detour ? "detour" : "restart"](route, offer) ||
+        (detour ? checklist?.detour(route, offer, this.#listsSecond) : checklist?.restart(route, offer)) ||
         this.#lite(route, offer),
     );
   }
@@ -235,9 +253,10 @@ export class Steering {
       const { first, last } = restartTimeoutMs;
       this.#timeoutMs = way ? 0 : Math.min(Math.max(2 * waitedMs, first), last);
       this.#review = undefined;
+      this.#listsSecond = way !== "direct" && (this.#listsSecond || (!way && checklist.listsDetour));
       if (way) this.#arrived(way);
-      // Without signalling, it may as well be that the standby has taken over.
-      else if (waitedMs > 0 && this.peer.served()) {
+      // Otherwise it may as well be that a standby has taken over. Media asks for a detour if nothing comes.
+      else if (waitedMs > 0 && this.peer.routeIsCurrent()) {
         this.#listsDetour = waitedMs >= first;
         this.regather();
       } else this.#reviewSoon();
@@ -248,7 +267,7 @@ export class Steering {
   #arrived(way: Way): void {
     const { first, last } = returnTimeoutMs;
     this.#detourMs = way === "detour" ? Math.min(2 * this.#detourMs || first, last) : 0;
-    if (this.detoured) this.#review = setTimeout(() => this.detour(), this.#detourMs);
+    if (this.detoured) this.#review = setTimeout(() => this.#tryWays(), this.#detourMs);
     else this.peer.enqueue(() => this.#addStandby());
     this.peer.wayChanged();
   }

@@ -67,6 +67,11 @@ export class Cluster {
     }).trim();
   }
 
+  /** The folder that the recorder writes to. */
+  get recordings(): string {
+    return join(this.#logs, "recordings");
+  }
+
   /** The origin of a gateway's HTTP. */
   get api(): string {
     return new URL(this.gateways[0] ?? "").origin.replace(/^ws/, "http");
@@ -107,6 +112,13 @@ export class Cluster {
     const tokens = await Promise.all(names.map((name) => this.dev.token(room, name)));
     const child = this.#spawn("testguest", this.gateways, { CROWD: tokens.join(" ") });
     return () => void child.stdin.end();
+  }
+
+  /** Names the worker that has a media port. */
+  workerAt(port: number): string {
+    const started = new RegExp(`worker started.* media=.*:${port}\\b`);
+    const logOf = (worker: string) => readFileSync(join(this.#logs, `${worker}.log`), "utf8");
+    return ["w1", "w2", "w3"].find((worker) => started.test(logOf(worker))) ?? "";
   }
 
   /** The end of each worker's log, for a failure's report. */

@@ -4,6 +4,7 @@ import { expect, onTestFinished, test } from "vitest";
 import { type Engine, oldFirefox } from "./browsers.js";
 import { handOff, hideNewCodecs } from "./codecs.js";
 import { resizeTile } from "./film.js";
+import { Link } from "./link.js";
 import { type JoinOptions, Participant, smallCamera } from "./participant.js";
 import { useRig } from "./rig.js";
 
@@ -50,6 +51,25 @@ test.each([
   },
   120_000,
 );
+
+// Bug 4130.
+test("a publisher with no gateway follows what the others can play, and what they watch", async () => {
+  const [room, link] = ["no gateway", new Link()];
+  onTestFinished(() => link.close());
+  const url = await Promise.all(rig.cluster.gateways.map((gateway) => link.toGateway(gateway)));
+  const [ada, bob] = [await join("chromium", room, "ada", { url }), await join("chromium", room, "bob")];
+  const width = async () => (await bob.inbound("video"))[0]?.frameWidth;
+  await ada.publish();
+  await seesIn(bob, "VP9");
+  await resizeTile(bob, 160);
+  const layers = () => ada.stats<RTCOutboundRtpStreamStats>("outbound-rtp", "video");
+  await expect.poll(async () => (await layers()).filter(({ active }) => active).length).toBe(1);
+
+  await ada.loseGateways(link);
+  await resizeTile(bob, smallCamera.width);
+  await expect.poll(width).toBe(smallCamera.width);
+  await seesIn(await join("chromium", room, "old", { prepare: hideNewCodecs }), "VP8");
+});
 
 test.each(["chromium", "firefox"] as const)("AV1 plays in %s through a drain and a crash", async (to) => {
   const room = `av1 to ${to}`;

@@ -8,6 +8,8 @@ import { useRig } from "./rig.js";
 
 const rig = useRig();
 let rooms = 0;
+/** A new path is given this long before it is judged. */
+const settledMs = 2200;
 
 /** Ada's UDP crosses a link. Two others keep the room where it is. */
 async function call(engine: Engine, before: (link: Link, owner: number) => void = () => {}) {
@@ -51,7 +53,7 @@ describe.each(["chromium", "firefox"] as const)("%s", (engine) => {
     const { link, ada, owner, way, silence } = await call(engine);
     await ada.standsBy();
     const [worker, cut] = [await ada.worker(), Date.now()];
-    link.blockedPort = owner;
+    link.blockedPorts = [owner];
     await sleep(1000);
     expectWithin(2000, await silence(cut));
 
@@ -59,7 +61,7 @@ describe.each(["chromium", "firefox"] as const)("%s", (engine) => {
     const detoured = Date.now();
     await sleep(5000);
     expect(way.port).not.toBe(owner);
-    link.blockedPort = 0;
+    link.blockedPorts = [];
     await expect.poll(() => way.port).toBe(owner);
     await ada.standsBy();
     expectWithin(500, await silence(detoured));
@@ -70,7 +72,7 @@ describe.each(["chromium", "firefox"] as const)("%s", (engine) => {
     const { link, ada, owner, silence } = await call(engine);
     await ada.standsBy();
     const [worker, cut] = [await ada.worker(), Date.now()];
-    link.blockedPort = owner;
+    link.blockedPorts = [owner];
     link.stallGateways();
     await sleep(1000);
     expectWithin(2000, await silence(cut));
@@ -81,9 +83,53 @@ describe.each(["chromium", "firefox"] as const)("%s", (engine) => {
     expect(await ada.connections()).toEqual([1, 1]);
   });
 
+  // Bug 4130.
+  test("needs no gateway to find a standby that it reaches", async () => {
+    const { link, ada, owner, way, silence } = await call(engine);
+    await expect.poll(async () => (await ada.standbys()).size).toBe(2);
+    await ada.loseGateways(link);
+    const cut = Date.now();
+    link.blockedPorts = [owner];
+    await sleep(1000);
+    expectWithin(3000, await silence(cut));
+
+    await sleep(settledMs);
+    const [first, cutAgain] = [way.port, Date.now()];
+    link.blockedPorts = [owner, first];
+    await sleep(1000);
+    expectWithin(3000, await silence(cutAgain));
+    expect([owner, first]).not.toContain(way.port);
+    expect(await ada.connections()).toEqual([1, 1]);
+  });
+
+  // Bug 4130.
+  test("needs none to learn that it is not heard", async () => {
+    const { link, ada, owner, way, silence } = await call(engine);
+    await ada.standsBy();
+    await ada.loseGateways(link);
+    await sleep(settledMs);
+    const cut = Date.now();
+    link.deafPort = owner;
+    await expect.poll(() => way.port).not.toBe(owner);
+    expectWithin(4000, await silence(cut));
+  });
+
+  // Bug 4132.
+  test("leaves a standby that is about to stop", async () => {
+    const { link, ada, owner, way, silence } = await call(engine);
+    await ada.standsBy();
+    link.blockedPorts = [owner];
+    await expect.poll(() => way.port).not.toBe(owner);
+    await sleep(settledMs);
+    const first = way.port;
+    const stopped = await rig.cluster.dev.fault("drain", rig.cluster.workerAt(first), 1);
+    await expect.poll(() => way.port).not.toBe(first);
+    expectWithin(500, await silence(stopped));
+  });
+
   test("joins with no route to its worker", async () => {
     const { ada, owner, way } = await call(engine, (link, owner) => {
-      link.blockedPort = owner;
+      link.blockedPorts = [owner];
     });
     expect(way.port).not.toBe(owner);
     expect(await ada.connections()).toEqual([1, 1]);

@@ -13,6 +13,7 @@ export const isStun = (datagram: Buffer) => (datagram[0] ?? 0) < 4;
 interface Flow {
   stalled: boolean;
   held: (() => void)[];
+  end(): void;
 }
 
 /** Line is one direction of a link. It sends datagrams one after another, from behind a queue. */
@@ -53,8 +54,10 @@ export class Link {
   refusing = false;
   /** How many more connections to a gateway are accepted and never answered. */
   deadEnds = 0;
-  /** Nothing passes to or from the worker with this port. */
-  blockedPort = 0;
+  /** Nothing passes to or from the workers with these ports. */
+  blockedPorts: number[] = [];
+  /** Nothing passes to the worker with this port. */
+  deafPort = 0;
   /** Picks downlink datagrams to lose. */
   drops: (datagram: Buffer) => boolean = () => false;
   /** Sees each datagram as the browser sends it. */
@@ -80,7 +83,11 @@ export class Link {
       const far =
         mappings.get(browser.port) ??
         this.#open().on("message", (reply) => {
-          if (workerPort === this.blockedPort || this.drops(reply) || this.#deadPorts.has(browser.port))
+          if (
+            this.blockedPorts.includes(workerPort) ||
+            this.drops(reply) ||
+            this.#deadPorts.has(browser.port)
+          )
             return;
           const pass = () =>
             this.#enqueue(reply.length, () => near.send(reply, browser.port, browser.address));
@@ -90,7 +97,8 @@ export class Link {
         });
       mappings.set(browser.port, far);
       this.onSent(datagram, workerPort);
-      if (this.cut || workerPort === this.blockedPort || Math.random() < this.uplinkLoss) return;
+      const blocked = [...this.blockedPorts, this.deafPort].includes(workerPort);
+      if (this.cut || blocked || Math.random() < this.uplinkLoss) return;
       this.#uplink.enqueue(datagram.length, this.uplinkBitrate, () =>
         far.send(datagram, workerPort, loopback),
       );
@@ -114,7 +122,7 @@ export class Link {
         return;
       }
       const far = connect({ port, host: loopback, noDelay: true }).on("error", () => {});
-      const flow: Flow = { stalled: false, held: [] };
+      const flow: Flow = { stalled: false, held: [], end: () => near.destroy() };
       const pass = (step: () => void) => flow.held.push(step) && this.#release(flow);
       this.#flows.push(flow);
       far.on("data", (bytes) => setTimeout(() => pass(() => near.write(bytes)), this.delayMs));
@@ -131,6 +139,12 @@ export class Link {
   /** Silences the open connections to gateways for good, as when their machine freezes. */
   stallGateways(): void {
     for (const flow of this.#flows) flow.stalled = true;
+  }
+
+  /** Ends the open connections to gateways, and lets no other be made. */
+  refuseGateways(): void {
+    this.refusing = true;
+    for (const flow of this.#flows) flow.end();
   }
 
   /** Kills every socket that the browser has used so far, as a move from Wi-Fi to cable does. New ones work. */

@@ -32,6 +32,18 @@ async function silenceAfter(listener: Participant, moment: number): Promise<numb
 }
 
 describe.each(["chromium", "firefox"] as const)("%s", (engine) => {
+  // Bug 4131. Such a loss is long enough for a probe's verdict, and too short to count as a silence.
+  test("is connected again after each loss of about 300 ms", async () => {
+    const { link, ada } = await call(engine);
+    for (let lossMs = 280; lossMs < 340; lossMs += 10) {
+      await sleep(700);
+      link.loss = 1;
+      await sleep(lossMs);
+      link.loss = 0;
+      await expect.poll(() => ada.page.evaluate(() => probe.room.state)).toBe("connected");
+    }
+  });
+
   test("a change of address costs under two seconds, and no handshake", async () => {
     const { link, ada, bob } = await call(engine);
     const moment = Date.now();

@@ -132,6 +132,12 @@ export class Participant {
     });
   }
 
+  /** Takes every gateway out of the link's reach, and waits until the page has noticed. */
+  async loseGateways(link: Link): Promise<void> {
+    link.refuseGateways();
+    await expect.poll(() => this.page.evaluate(() => probe.room.state)).toBe("reconnecting");
+  }
+
   async standsBy(): Promise<void> {
     await expect.poll(() => this.standby(), { message: `${this.name}'s pair to a standby` }).toBeDefined();
   }

@@ -74,7 +74,7 @@ test("a worker that only its clients have lost", { repeats: trials - 1 }, async 
   const at = Date.now();
   for (const { link } of call)
     link.onSent = (datagram, port) => {
-      if (!isStun(datagram)) link.blockedPort ||= port;
+      if (!isStun(datagram) && !link.blockedPorts.length) link.blockedPorts = [port];
     };
   await sleep(unrelatedMs);
   for (const { browser, link } of call) {
@@ -82,6 +82,6 @@ test("a worker that only its clients have lost", { repeats: trials - 1 }, async 
     await gaps.end(at, at + unrelatedMs);
     console.log(gaps.row("lost by its clients"));
     link.onSent = () => {};
-    link.blockedPort = 0;
+    link.blockedPorts = [];
   }
 });

@@ -50,7 +50,7 @@ export type Finding =
   | { kind: "decryption"; track: number; decrypts: boolean }
   /** The owner has sent a ServerMessage in the media. */
   | { kind: "posted"; message: ArrayBuffer }
-  /** Frames have begun to come, after none did. */
+  /** A frame has come: the first, or the first since `stalled` or `quiet`. */
   | { kind: "flowing" }
   /** Frames that were coming steadily have stopped. */
   | { kind: "stalled" }
@@ -101,6 +101,8 @@ let lastFrame = Number.NEGATIVE_INFINITY;
 let steadySince = 0;
 let stallTimer: ReturnType<typeof setTimeout> | undefined;
 let flowing = false;
+/** The page has been told that frames have stopped, or has yet to hear of any. */
+let missed = true;
 let timer: ReturnType<typeof setTimeout> | undefined;
 
 function schedule(): void {
@@ -110,12 +112,17 @@ function schedule(): void {
 }
 
 function noteFrame(now: number): void {
-  if (!flowing) scope.postMessage({ kind: "flowing" });
+  if (missed) scope.postMessage({ kind: "flowing" });
   if (now - lastFrame > stallMs / 2) steadySince = now;
-  [lastFrame, flowing] = [now, true];
+  [lastFrame, flowing, missed] = [now, true, false];
   clearTimeout(stallTimer);
   if (now - steadySince >= steadyAfterMs)
-    stallTimer = setTimeout(() => scope.postMessage({ kind: "stalled" }), stallMs);
+    stallTimer = setTimeout(() => tellMissed({ kind: "stalled" }), stallMs);
+}
+
+function tellMissed(finding: Finding): void {
+  missed = true;
+  scope.postMessage(finding);
 }
 
 function slotAt(index: number): Slot {
@@ -355,6 +362,6 @@ setInterval(() => {
   const now = performance.now();
   meter.epoch(gate.mark, now);
   if (now - lastFrame < silenceMs) return;
-  scope.postMessage({ kind: "quiet", first: flowing });
+  tellMissed({ kind: "quiet", first: flowing });
   flowing = false;
 }, 100);

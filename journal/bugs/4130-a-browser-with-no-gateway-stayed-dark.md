@@ -1,0 +1,29 @@
+# 4130. A browser with no gateway took no detour, and kept to a codec that a newcomer could not play
+
+**Found by** a model that tested pictures and sound with real browsers.
+
+**Showed as** no media either way for as long as both gateways were down, once a browser had lost its route to the worker. And a publisher with no gateway went on sending VP9, so a newcomer or a recorder had no picture of her for 15 s.
+
+**Cause.** Each of these waited for a word that only a gateway brought: the answer to a probe, the warning that she is not heard, `Playable` and `Demand`.
+
+**Fix.**
+
+- While no owner serves its session, the SDK goes by the silence alone. It asks for a detour once nothing has come from any worker for 1.2 s, or 2.4 s if only reports were coming, and repeats that every 2.2 s.
+- The routes that an owner posts in the media now carry `Playable`, each `Demand` and `unheard_ms`. Both clients follow the first two. The Go client sees for itself that it is not heard.
+- Both clients ask the second standby too, if the first leads nowhere. Otherwise somebody whose detour failed would need a gateway to hear of the next one.
+
+**Not chosen.** Clients could fall back to VP8 whenever they lose their gateway. That would cost every viewer two keyframes at each gateway's crash.
+Browsers could ask the standbys in turns. But a restart gives up the pair to the one that it leaves out, which may be the one that takes over.
+
+| Longest gap in sound with no gateway, in one run on four busy cores | Chromium | Firefox |
+| --- | --- | --- |
+| The route to the owner is lost | 1,659 ms | 1,599 ms |
+| Then that to the first standby too | 1,761 ms | 1,637 ms |
+| Only the way up is lost | 2,145 ms | 2,700 ms |
+
+The second row was 4.2 and 4.9 s while a failed detour was first tried again by itself.
+
+**Cost.** A publisher's posted route grows by about 15 bytes. A browser whose owner is dead, with no store and no gateway, restarts ICE every 2.2 s. Somebody who asks both standbys takes one of each one's 256 detours.
+
+**Tests.** "needs no gateway to find a standby that it reaches" and "needs none to learn that it is not heard" in `sdk/js/test/detour.test.ts`, "a publisher with no gateway follows what the others can play, and what they watch" in `codecs.test.ts`,
+`client.TestAPublisherWithNoGatewayFollowsTheWishesInAPostedRoute` and `client.TestAClientGoesByTheSecondStandbyIfTheFirstLeadsNowhere`.
