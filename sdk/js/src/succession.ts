@@ -4,6 +4,7 @@ import { isRelayed } from "./fallback.js";
 import { type Event, Leave_Reason } from "./gen/signalpb/room_pb.js";
 import type { Route } from "./gen/signalpb/signal_pb.js";
 import { lite } from "./ice.js";
+import { readTransport, writeAnswer } from "./sdp.js";
 
 /** Time for about five checks. Nothing answers them. */
 const checkForMs = 1000;
@@ -44,19 +45,14 @@ export class FailedOwners {
 async function show(route: Route, proof: Uint8Array): Promise<void> {
   const connection = new RTCPeerConnection();
   setTimeout(() => connection.close(), checkForMs);
-  connection.createDataChannel("");
-  await connection.setLocalDescription(await connection.createOffer());
-  const hex = (bytes: Uint8Array) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0"));
-  const { ufrag, password, candidates } = lite(route);
-  const lines = [
-    ...["v=0", "o=- 1 1 IN IP4 0.0.0.0", "s=-", "t=0 0", "a=ice-lite", "a=group:BUNDLE 0"],
-    `a=fingerprint:sha-256 ${hex(route.fingerprint).join(":").toUpperCase()}`,
-    ...["m=application 9 UDP/DTLS/SCTP webrtc-datachannel", "c=IN IP4 0.0.0.0", "a=mid:0", "a=setup:passive"],
-    `a=ice-ufrag:${ufrag}${hex(proof).join("")}`,
-    `a=ice-pwd:${password}`,
-    ...candidates.map((candidate) => `a=${candidate}`),
-    "a=sctp-port:5000",
-    "",
-  ];
-  await connection.setRemoteDescription({ type: "answer", sdp: lines.join("\r\n") });
+  connection.addTransceiver("audio", { direction: "recvonly" });
+  const { sdp: offer = "" } = await connection.createOffer();
+  await connection.setLocalDescription({ type: "offer", sdp: offer });
+  const hex = Array.from(proof, (byte) => byte.toString(16).padStart(2, "0")).join("");
+  const ice = { ...lite(route), ufrag: route.iceUfrag + hex };
+  const transport = readTransport(offer, { videoSlots: 0, audioSlots: 0 });
+  await connection.setRemoteDescription({
+    type: "answer",
+    sdp: writeAnswer(offer, transport, route, ice, 1, []),
+  });
 }
