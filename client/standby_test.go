@@ -11,6 +11,7 @@ import (
 	"github.com/pion/stun/v4"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	wire "github.com/lanternwork/lantern/internal/media/ice"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -243,6 +244,21 @@ func TestAClientThatMissedATakeoverLeavesASilentGatewayAtOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Bug 4600. Nobody is left to tell her that the silence is no stall of her own network.
+func TestAnIdleClientLeavesAGatewayThatFrozeWithAllThreeWorkersWithinTwoSeconds(t *testing.T) {
+	knownbug.Expect(t, "left its gateway after")
+	inCall(t, func(r *rig) {
+		r.nameBothStandbys()
+		r.sendRTCP(&rtcp.ReceiverReport{SSRC: audioSSRC})
+		r.step(func(time.Duration) { r.transport.ice.checkAt = 0 }) // An unanswered routine check would bring a ping too.
+		first := r.conn()
+		r.set(true, 0)
+		if took := r.until(func() bool { return r.conn() != first }); took > 2*time.Second {
+			t.Errorf("it left its gateway after %v", took)
+		}
+	})
 }
 
 func TestAMissedTakeoverEndsTheWaitToDial(t *testing.T) {

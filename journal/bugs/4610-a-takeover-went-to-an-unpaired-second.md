@@ -6,6 +6,6 @@
 
 **Fix.** A takeover prefers the second only for the second that clients need to check a new first. The longer doubt still keeps the second from being replaced.
 
-**Cost.** Within that second, people with released clients or workers may need a gateway. The placer does not know the versions of a room's clients.
+**Cost.** Within that second, people with released clients or workers may need a gateway. The placer does not know the versions of a room's clients. `placement.TestACrashSoonAfterANewFirstStandbyLeadsToOneThatReleasedClientsKnow` is marked for that.
 
 **Test.** `placement.TestATakeoverGoesToANewFirstStandbyThoughAGatewayIsSilent`.

@@ -7,6 +7,6 @@
 **Fix.** When only the second changes, the owner posts everybody her route after half a second, and again after a second.
 A confirmation of the second was considered and not built. It would cost each client a message through the gateways, and released clients would never send it.
 
-**Cost.** Each such change costs a person two routes on each talker slot. Somebody who loses them all keeps only her first standby.
+**Cost.** Each such change costs a person two routes on each talker slot. Somebody who loses them all keeps only her first standby. `seeded.TestANewSecondStandbyIsPostedAgainAfterALossOfTwoSeconds` is marked for that.
 
 **Test.** `seeded.TestANewSecondStandbyIsPostedToEverybodyTwice`.
