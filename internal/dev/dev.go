@@ -72,7 +72,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer c.Close()
 
-	panel := newPanel(c, cfg.Out)
+	panel := newPanel(c, cfg)
 	api := c.Processes(cluster.Gateway)[0].URL()
 	if cfg.Port != 0 {
 		panel.route(listener.Addr().String())

@@ -16,7 +16,7 @@ import (
 
 func TestPanel(t *testing.T) {
 	c := clustertest.Start(t, cluster.Config{StoreNodes: 1, Gateways: 2})
-	panel := newPanel(c, io.Discard)
+	panel := newPanel(c, Config{Out: io.Discard})
 	handler := panel.handler()
 	ask := func(method, url, site, body string) (int, string) {
 		request := httptest.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
@@ -53,9 +53,9 @@ func TestPanel(t *testing.T) {
 		}
 	}
 
-	whole := `{"down":[],"gateways":["` + strings.Join(c.Gateways(), `","`) + `"]}` + "\n"
+	gateways := `"gateways":["` + strings.Join(c.Gateways(), `","`) + `"]`
 	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(50 * time.Millisecond) {
-		if _, config := ask(http.MethodGet, own+"config", "same-origin", ""); config == whole {
+		if _, config := ask(http.MethodGet, own+"config", "same-origin", ""); strings.Contains(config, `"down":[]`) && strings.Contains(config, gateways) {
 			break
 		} else if time.Now().After(deadline) {
 			t.Fatalf("the gateway was not replaced: %s", config)

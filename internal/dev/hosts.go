@@ -4,13 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
-	"net/url"
-	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/gateway/admin"
-	"github.com/lanternwork/lantern/internal/room/recording"
-	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
 )
@@ -25,6 +22,8 @@ type hostRequest struct {
 type overview struct {
 	Breakouts  []breakout `json:"breakouts"`
 	Recordings []film     `json:"recordings"`
+	// Guests are the names of those who wait at the main room's door.
+	Guests []string `json:"guests"`
 }
 
 type breakout struct {
@@ -32,16 +31,16 @@ type breakout struct {
 	People []string `json:"people"`
 }
 
-type film struct {
-	Started time.Time `json:"started"`
-	Path    string    `json:"path"`
-	URL     string    `json:"url"`
-}
-
-// hostOf returns the main room of a host's token.
+// hostOf returns the main room of a host's token. Somebody who was made a host in the meeting has a guest's.
 func (p *panel) hostOf(signed string) (string, error) {
 	claims, err := token.Verify(p.cluster.Admin().TokenKeys(), signed, time.Now())
-	if err != nil || !claims.Grants.Moderate {
+	moderatesIn := func(room string) bool {
+		found, _ := p.readRoom(room)
+		return slices.ContainsFunc(found.GetRoster().GetParticipants(), func(who *signalpb.Participant) bool {
+			return who.Identity == claims.Identity && who.Grants.GetModerate()
+		})
+	}
+	if err != nil || !claims.Grants.Moderate && !slices.ContainsFunc(append(breakoutsOf(claims.Room), claims.Room), moderatesIn) {
 		return "", errors.New("only a host may ask for this")
 	}
 	return claims.Room, nil
@@ -52,7 +51,7 @@ func (p *panel) overview(r hostRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	all := overview{Breakouts: []breakout{}, Recordings: []film{}}
+	all := overview{Breakouts: []breakout{}, Recordings: p.filmsOf(main, r.Token), Guests: []string{}}
 	for _, name := range append(breakoutsOf(main), main) {
 		found, err := p.readRoom(name)
 		if err != nil {
@@ -65,35 +64,13 @@ func (p *panel) overview(r hostRequest) (any, error) {
 		if name != main && len(group.People) > 0 {
 			all.Breakouts = append(all.Breakouts, group)
 		}
-		for _, each := range found.GetRecordings() {
-			if path := filmOf(each); path != "" {
-				link := "/dev/recording?" + url.Values{"token": {r.Token}, "room": {name}, "id": {each.Id}}.Encode()
-				all.Recordings = append(all.Recordings, film{each.Started.AsTime(), path, link})
+		if name == main {
+			for _, guest := range found.GetGuests() {
+				all.Guests = append(all.Guests, cmp.Or(guest.Name, guest.Identity))
 			}
 		}
 	}
 	return all, nil
-}
-
-// filmOf returns the path of a finished recording's MP4 file, or "".
-func filmOf(r *adminpb.Recording) string {
-	if r.Format != recording.MP4 || len(r.Files) == 0 {
-		return ""
-	}
-	return filepath.Join(r.Location, r.Files[0].Name)
-}
-
-func (p *panel) serveRecording(w http.ResponseWriter, r *http.Request) {
-	main, err := p.hostOf(r.FormValue("token"))
-	room, found := r.FormValue("room"), new(adminpb.Recording)
-	if err == nil && (room == main || isBreakout(room, main)) {
-		err = p.ask(http.MethodGet, admin.RecordingsPath(room, r.FormValue("id")), nil, found)
-	}
-	if err != nil || filmOf(found) == "" {
-		http.NotFound(w, r)
-		return
-	}
-	http.ServeFile(w, r, filmOf(found))
 }
 
 // recall moves everybody in a host's breakouts to her main room.
@@ -102,6 +79,7 @@ func (p *panel) recall(r hostRequest) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	p.recalls.Store(main, time.Now().UnixMilli())
 	var stayed uint32
 	for _, name := range breakoutsOf(main) {
 		var result signalpb.Event

@@ -1,15 +1,18 @@
 package dev
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"os/exec"
 	"time"
+
+	"github.com/puzpuzpuz/xsync/v4"
 
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/web"
@@ -29,10 +32,18 @@ type panel struct {
 	run string
 	// gateways are the URLs that clients are given.
 	gateways []string
+	// recordings is their folder.
+	recordings  string
+	hasWebhooks bool
+	// recalls has the Unix time in milliseconds at which each main room's breakouts were last called back.
+	recalls *xsync.Map[string, int64]
 }
 
-func newPanel(c *cluster.Cluster, out io.Writer) *panel {
-	return &panel{cluster: c, supervisor: supervise(c, out), run: rand.Text(), gateways: c.Gateways()}
+func newPanel(c *cluster.Cluster, cfg Config) *panel {
+	return &panel{
+		cluster: c, supervisor: supervise(c, cfg.Out), run: rand.Text(), gateways: c.Gateways(),
+		recordings: cmp.Or(cfg.Recordings, c.Recordings()), hasWebhooks: cfg.WebhookURL != "", recalls: xsync.NewMap[string, int64](),
+	}
 }
 
 // route gives clients the gateways under the page's own address. Their own ports are new at each start.
@@ -56,7 +67,7 @@ func (p *panel) handler() http.Handler {
 	mux.HandleFunc("POST /dev/overview", call(p.overview))
 	mux.HandleFunc("POST /dev/recall", call(p.recall))
 	mux.HandleFunc("POST /dev/decision", call(p.carryDecision))
-	mux.HandleFunc("GET /dev/recording", p.serveRecording)
+	mux.HandleFunc("GET /dev/recording", p.serveFilm)
 	mux.HandleFunc("POST /dev/fault", call(p.fault))
 	protection := http.NewCrossOriginProtection()
 	// An app's page posts its goodbye from its own origin. That carries its own secret, as the WebSocket's messages do.
@@ -115,7 +126,8 @@ func reply(w http.ResponseWriter, response any) {
 
 func (p *panel) config(w http.ResponseWriter, _ *http.Request) {
 	down, _ := p.supervisor.state()
-	reply(w, map[string][]string{"gateways": p.gateways, "down": down})
+	_, noFFmpeg := exec.LookPath("ffmpeg")
+	reply(w, map[string]any{"gateways": p.gateways, "down": down, "webhooks": p.hasWebhooks, "ffmpeg": noFFmpeg == nil})
 }
 
 func (p *panel) state(w http.ResponseWriter, _ *http.Request) {

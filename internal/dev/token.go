@@ -31,6 +31,8 @@ type tokenRequest struct {
 	Previous string `json:"previous"`
 	// Breakout is the one that the tab has been moved to, if any. While its meeting runs, the answer has a token for it too.
 	Breakout string `json:"breakout"`
+	// MovedMs is the Unix time of that move. Somebody who has been called back since then goes to the main room.
+	MovedMs int64 `json:"moved_ms"`
 }
 
 func (p *panel) token(r tokenRequest) (any, error) {
@@ -49,13 +51,12 @@ func (p *panel) token(r tokenRequest) (any, error) {
 	}
 	// A browser keeps its identities from one meeting to the next, so having been a guest is no bar to being a host.
 	claims.Grants.Moderate = claims.Grants.Moderate || r.Moderate && p.openToAll(r.Room)
-	if claims.Grants.Moderate {
-		claims.MoveTo = append([]string{r.Room}, breakoutsOf(r.Room)...)
-	}
+	claims.MoveTo = append([]string{r.Room}, breakoutsOf(r.Room)...) // It counts only while she is a host, which anybody may become.
 	claims.Name, claims.Expires = r.Name, time.Time{}
 	signed, err := p.cluster.Token(claims)
 	answer := map[string]string{"token": signed}
-	if err != nil || !isBreakout(r.Breakout, r.Room) {
+	recalledMs, _ := p.recalls.Load(r.Room)
+	if err != nil || !isBreakout(r.Breakout, r.Room) || recalledMs > r.MovedMs {
 		return answer, err
 	}
 	if found, _ := p.readRoom(r.Breakout); found.GetRoster() != nil && !found.GetIdle() {

@@ -6,6 +6,15 @@ export interface DevConfig {
   gateways: string[];
   /** The processes that have yet to recover from a fault. */
   down: string[];
+  /** Whether it was given a webhook's URL, and whether its recorder has the program that makes MP4 files. */
+  webhooks: boolean;
+  ffmpeg: boolean;
+}
+
+/** A breakout that a tab has been moved to, and the Unix time of that. */
+export interface Visit {
+  breakout: string;
+  moved_ms: number;
 }
 
 export interface DevState {
@@ -19,7 +28,9 @@ export interface DevState {
 /** What a host cannot see from inside one room. */
 export interface Overview {
   breakouts: { room: string; people: string[] }[];
-  recordings: { started: string; path: string; url: string }[];
+  recordings: { id: string; room: string; started: string; path: string; url: string }[];
+  /** The names of those who wait at the main room's door. */
+  guests: string[];
 }
 
 /**
@@ -44,17 +55,17 @@ export class Dev {
 
   /** Each token is for a new person, unless it follows a `previous` one. */
   async token(room: string, name: string, moderate = false, previous = ""): Promise<string> {
-    return (await this.tokens(room, name, moderate, previous, "")).token;
+    return (await this.tokens(room, name, moderate, previous)).token;
   }
 
-  /** Also has a token for one of the room's breakouts, if a meeting runs there. */
-  tokens(room: string, name: string, moderate: boolean, previous: string, breakout: string) {
+  /** Also has a token for one of the room's breakouts, if a meeting runs there and has not been called back. */
+  tokens(room: string, name: string, moderate: boolean, previous: string, visit?: Visit) {
     return this.#post<{ token: string; breakout?: string }>("token", {
       room,
       name,
       moderate,
       previous,
-      breakout,
+      ...visit,
     });
   }
 

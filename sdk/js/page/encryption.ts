@@ -1,7 +1,9 @@
 // An encrypted meeting's key travels in the fragment of its link, which a browser sends to no server.
 import type { ConnectOptions, Room, Undecryptable } from "../src/index.js";
 import { find } from "./dom.js";
+import { nameOf } from "./people.js";
 
+const mostNames = 3;
 const box = find<HTMLInputElement>("#encrypt");
 /** The address says that there is a key, so a copy of it that lacks the key leads into a call in the clear only if the box is unticked. */
 let required = new URLSearchParams(location.search).has("encrypted");
@@ -54,13 +56,19 @@ export function lacksKey(room: Room): boolean {
   return !room.encrypted && room.undecryptable.size > 0;
 }
 
+/** Names the senders of some tracks, or counts them if they are many. */
+function sendersOf(room: Room, tracks: Iterable<number>): string {
+  const ids = new Set([...tracks].map((track) => room.tracks.get(track)?.participant));
+  const names = [...room.participants.values()].filter(({ id }) => ids.has(id)).map(nameOf);
+  return names.length > mostNames ? `${names.length} people` : new Intl.ListFormat("en").format(names);
+}
+
 export function showEncryption(room: Room): void {
   find("#encrypted").hidden = find("#clear-chat").hidden = !room.encrypted;
   room.on("undecryptable", (tracks) => {
     let textContent = "";
     if (lacksKey(room))
-      textContent =
-        "This meeting is encrypted, and you have no key. What you send is not encrypted. Ask for an invitation.";
+      textContent = `You cannot see or hear ${sendersOf(room, tracks.keys())}, since you have no key to their encryption. What you send is not encrypted. Ask them for an invitation.`;
     else if ([...tracks.values()].includes("wrong_key"))
       textContent = "Somebody has a different key from yours. Everybody needs the same invitation.";
     Object.assign(find("#key-trouble"), { textContent, hidden: !textContent });

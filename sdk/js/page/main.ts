@@ -21,7 +21,7 @@ import {
 import { choose, Lobby, mayUseCamera } from "./lobby.js";
 import { showOverview } from "./overview.js";
 import { Panel } from "./panel.js";
-import { listPeople } from "./people.js";
+import { listPeople, showRole } from "./people.js";
 import { showRecording } from "./recording.js";
 import { Seat } from "./seat.js";
 import { Stage } from "./stage.js";
@@ -117,12 +117,13 @@ async function meet(): Promise<void> {
   room.on("state", drawState);
   showTrouble(room);
   showLostRules(room);
+  showRole(room);
   listPeople(room, seat);
   keepDoor(room);
   followMoves(room);
   hearViewers(room);
-  showChat(room);
-  showRecording(room);
+  showChat(room, config);
+  showRecording(room, config);
   if (seat) showOverview(room, dev, seat);
   seat?.follow(room);
   showSummary(room);

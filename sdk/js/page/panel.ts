@@ -48,6 +48,8 @@ export class Panel {
     room.on("error", ({ code }) => {
       if (code === "unreachable") find("#panel .hint").textContent = loopbackHint;
     });
+    // Each room counts its own epochs.
+    for (const change of ["moved", "rejoining"] as const) room.on(change, () => this.#rows.clear());
     room.on("gap", (gap) => this.#drawGap(gap));
     room.on("handoff", ({ worker, epoch }, seamless) => {
       if (this.#rejoining) return;

@@ -120,3 +120,13 @@ export function listPeople(room: Room, seat?: Seat): void {
     draw();
   };
 }
+
+/** Tells somebody that she has been made a host, or no longer is one. */
+export function showRole(room: Room): void {
+  let before: boolean | undefined;
+  room.on("roster", () => {
+    const now = room.grants?.moderate;
+    if (before === !now) toast(now ? "You are now a host." : "You are no longer a host.");
+    before = now;
+  });
+}

@@ -1,4 +1,5 @@
 import type { Recording, Room, StoppedRecording } from "../src/index.js";
+import type { DevConfig } from "./dev.js";
 import { find, toast } from "./dom.js";
 
 const kindOf = (format: Recording["format"]) =>
@@ -17,12 +18,13 @@ function tellOfEnd({ id, state, format, problem }: StoppedRecording): void {
 }
 
 /** Tells everybody of the meeting's recordings, and gives hosts a button that starts one or stops them. */
-export function showRecording(room: Room): void {
+export function showRecording(room: Room, config?: DevConfig): void {
   const button = find<HTMLButtonElement>("#record");
   // A stream is the app's doing, and a host could not start it again.
   const own = () => room.recordings.filter(({ format }) => format === "mp4");
   button.onclick = async ({ detail: clicks }) => {
     if (clicks > 1) return; // A double click would stop what it has started.
+    if (config && !config.ffmpeg) return toast("To record, install ffmpeg and start lantern dev again.");
     button.disabled = true;
     const changes =
       own().length > 0 ? own().map((each) => room.stopRecording(each)) : [room.startRecording()];

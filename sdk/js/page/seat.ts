@@ -1,5 +1,5 @@
 import type { Room } from "../src/index.js";
-import type { Dev } from "./dev.js";
+import type { Dev, Visit } from "./dev.js";
 
 /** Resolves with whether this page got a lock. It then holds it until it is closed or reloaded. */
 function tryLock(name: string): Promise<boolean> {
@@ -33,24 +33,27 @@ export class Seat {
   mainToken = "";
   readonly #taken: Promise<string>;
   readonly #breakoutKey: string;
+  readonly #movedKey: string;
 
   constructor(
     private readonly dev: Dev,
-    private readonly room: string,
+    readonly room: string,
     private readonly name: string,
     private readonly host: boolean,
   ) {
     this.#taken = takeSeat(room);
     this.#breakoutKey = `breakout of ${room}`;
+    this.#movedKey = `last move in ${room}`;
   }
 
   /** Fetches a token for the room that the tab was last in. */
   readonly token = async (): Promise<string> => {
     const seat = await this.#taken;
-    const [previous, last] = [
-      localStorage.getItem(seat) ?? "",
-      sessionStorage.getItem(this.#breakoutKey) ?? "",
-    ];
+    const previous = localStorage.getItem(seat) ?? "";
+    const last: Visit = {
+      breakout: sessionStorage.getItem(this.#breakoutKey) ?? "",
+      moved_ms: Number(sessionStorage.getItem(this.#movedKey)),
+    };
     const { token, breakout } = await this.dev
       .tokens(this.room, this.name, this.host, previous, last)
       .catch((error) => {
@@ -64,7 +67,10 @@ export class Seat {
 
   /** Has a reload lead back into a breakout, until she leaves or is put out. */
   follow(room: Room): void {
-    room.on("moved", (to) => sessionStorage.setItem(this.#breakoutKey, to));
+    room.on("moved", (to) => {
+      sessionStorage.setItem(this.#breakoutKey, to);
+      sessionStorage.setItem(this.#movedKey, String(Date.now()));
+    });
     room.on("closed", (reason) => reason && this.forgetBreakout());
   }
 
