@@ -2,7 +2,6 @@ package judge
 
 import (
 	"bytes"
-	"encoding/binary"
 
 	"github.com/lanternwork/lantern/audit/record"
 )
@@ -11,11 +10,8 @@ const (
 	// largestDatagram fits an MTU of 1,500 over IPv6.
 	largestDatagram = 1452
 	// mostRollovers bounds the search for the true index of a packet that a stock receiver cannot place.
-	mostRollovers    = 256
-	dtlsChangeCipher = 20
-	dtlsAlert        = 21
-	dtlsHandshake    = 22
-	dtlsHeader       = 13
+	mostRollovers = 256
+	dtlsAlert     = 21
 )
 
 // direction is one master key: all that the client, or all that any worker, sent on one transport.
@@ -47,9 +43,8 @@ type receiver struct {
 	s                 *session
 	inbound, outbound []*direction
 	// newest is the highest epoch on any packet so far.
-	newest uint64
-	// awaitsKeys holds from her last flight of a handshake until she has its keys. Workers may have them sooner, and she may never.
-	awaitsKeys bool
+	newest    uint64
+	handshake handshake
 	gate
 	viewer
 	// protected has the packets that parity may cover.
@@ -69,10 +64,12 @@ func (t *trial) checkMedia(s *session) {
 		case record.DatagramIn:
 			r.datagram(e, r.inbound)
 		case record.DatagramOut:
-			r.awaitsKeys = r.awaitsKeys || changesCipher(e.Data)
+			r.handshake.sent(e.Data)
 			r.datagram(e, r.outbound)
 		case record.Keys:
-			r.awaitsKeys = false
+			for _, early := range r.handshake.end() {
+				r.failToOpen(early)
+			}
 		case record.GotFrame:
 			r.admit(e)
 			r.frame(e)
@@ -118,19 +115,15 @@ func (r *receiver) datagram(e record.Entry, keys []*direction) {
 	}
 	switch {
 	case opened:
-	case r.awaitsKeys && e.Kind == record.DatagramIn:
+	case e.Kind == record.DatagramIn && r.handshake.excuses(e):
 		r.tally["packets for an unfinished handshake"]++
 	default:
-		r.fail(Media, e.At, "%v: no key of its own opens %x", r.s, d[:min(len(d), 24)])
+		r.failToOpen(e)
 	}
 }
 
-// changesCipher reports whether a datagram has a DTLS ChangeCipherSpec among its records.
-func changesCipher(d []byte) bool {
-	for len(d) >= dtlsHeader && d[0] == dtlsHandshake {
-		d = d[min(dtlsHeader+int(binary.BigEndian.Uint16(d[dtlsHeader-2:])), len(d)):]
-	}
-	return len(d) >= dtlsHeader && d[0] == dtlsChangeCipher
+func (r *receiver) failToOpen(e record.Entry) {
+	r.fail(Media, e.At, "%v: no key of its own opens %x", r.s, e.Data[:min(len(e.Data), 24)])
 }
 
 // media opens a packet at the index that a stock receiver would try, or failing that at its true one.

@@ -4,6 +4,7 @@
 
 **Cause.** Keys commit before a handshake ends, so a worker can send with them before the client has them. In both runs a crowd joined as workers were killed, and some left again before their handshakes had ended. The audit learns keys only from the client.
 
-**Fix.** Packets that come between her last flight and her keys, and that no key opens, are counted and not blamed. That loosens the check. A packet for somebody else would still be blamed at any other time.
+**Fix.** Packets that no key opens are counted, and not blamed, if they follow her last flight of a handshake that she never finishes. That loosens the check.
+Our first rule also excused them if the handshake did finish, and for good after a last flight that was repeated late. Another model found both by reading.
 
 **Test.** The record of the second run was judged again: all 101 packets lie in that window, and `media` holds. That of the first was not kept.
