@@ -19,6 +19,7 @@ type Process struct {
 	// Done is closed once it has ended.
 	Done chan struct{}
 	err  error
+	pid  int
 }
 
 func start(ctx context.Context, program string, args []string, files []*os.File) (*Process, error) {
@@ -32,7 +33,7 @@ func start(ctx context.Context, program string, args []string, files []*os.File)
 	if err := cmd.Start(); err != nil {
 		return nil, fmt.Errorf("%s: %w", recording.ProblemNoFFmpeg, err)
 	}
-	p := &Process{Done: make(chan struct{})}
+	p := &Process{Done: make(chan struct{}), pid: cmd.Process.Pid}
 	go func() {
 		defer close(p.Done)
 		if err := cmd.Wait(); err != nil {

@@ -23,9 +23,14 @@ const (
 	segmentFrames, streamFrames = 48, 2 * frameRate
 	// An ffmpeg that takes nothing for stuckAfter is replaced. A stream's has streamTimeout, since its network may stall, and another's would too.
 	stuckAfter, streamTimeout = 8 * time.Second, 15 * time.Second
+	// watchEvery is how often a stream's connection is looked at.
+	watchEvery = 500 * time.Millisecond
 )
 
-var errStuck = errors.New("ffmpeg has stopped taking media")
+var (
+	errStuck   = errors.New("ffmpeg has stopped taking media")
+	errStalled = errors.New("the stream's server has stopped taking it")
+)
 
 // encoder is the ffmpeg that turns raw pictures and sound into H.264 and AAC.
 type encoder struct {
@@ -115,6 +120,24 @@ func (e *encoder) drain(flowing func(), take func(segment)) error {
 		take(last)
 	}
 	return nil
+}
+
+// watch keeps stalled up to date with a stream's connection, until the encoder ends or a stall has lasted too long.
+func (e *encoder) watch(stalled *atomic.Bool) error {
+	ticks := time.Tick(watchEvery)
+	for inARow := 0; inARow < int(streamTimeout/watchEvery); {
+		select {
+		case <-e.process.Done:
+			return nil
+		case <-ticks:
+		}
+		inARow++
+		if !e.process.Stalled() {
+			inARow = 0
+		}
+		stalled.Store(inARow > 1) // A healthy server's window may close for a moment.
+	}
+	return errStalled
 }
 
 func (e *encoder) wait() error {

@@ -76,7 +76,8 @@ type Programme struct {
 	pictures     *pictures
 	mixer        *mixer
 	video, audio tape
-	flowing      atomic.Bool
+	// stalled means that a stream's server takes nothing just now.
+	flowing, stalled atomic.Bool
 	// fed counts the pictures that the encoder has taken, and cut those that are in segments.
 	fed, cut atomic.Int64
 	// heard is as in the last Tick.
@@ -172,8 +173,8 @@ func (p *Programme) Tick(state capture.State) error {
 	return context.Cause(p.ctx)
 }
 
-// Flowing reports whether the encoder has put anything out. For a stream, its server has then taken it.
-func (p *Programme) Flowing() bool { return p.flowing.Load() && p.tried() }
+// Flowing reports whether the encoder has put anything out. For a stream, its server has then taken it, and still does.
+func (p *Programme) Flowing() bool { return p.flowing.Load() && p.tried() && !p.stalled.Load() }
 
 func (p *Programme) tried() bool { return !p.Untried || lengthOf(int(p.fed.Load())) > trial }
 
@@ -274,6 +275,9 @@ func (p *Programme) encode(first int) error {
 	tasks.Go(func() error { return p.feed(ctx, e, e.video, &p.video, first) })
 	tasks.Go(func() error { return p.feed(ctx, e, e.audio, &p.audio, first) })
 	tasks.Go(func() error { return e.drain(func() { p.flowing.Store(true) }, p.take) })
+	if p.URL != nil {
+		tasks.Go(func() error { return e.watch(&p.stalled) })
+	}
 	return tasks.Wait()
 }
 
