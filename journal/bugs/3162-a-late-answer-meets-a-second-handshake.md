@@ -1,4 +1,4 @@
-# 3162. A late answer meets a second handshake (open)
+# 3162. A late answer meets a second handshake
 
 **Found by** a run of the whole fleet, whose hosts lost up to 60% of their CPU, and some of whose clients ran seconds late.
 
@@ -14,10 +14,16 @@ Her repeats then begin a third, which has no hello and times out. She is sent no
 
 So the error follows from the timeout, and we found no fault of the signatures. It takes a path or a client that cannot pass two flights in 10 s.
 
-| Option | Why it was not built yet |
+| Option | Verdict |
 | --- | --- |
 | A transport keeps its seed, so that the same hello draws the same flight | The same datagrams would then give the same keys twice, and to log keys again begins their indexes afresh. It needs a proof that this cannot happen |
-| The 10 s count from the client's latest repeat, up to a larger bound | The likely fix. Presence and the gateways' evictions wait by the same constant, and the Go client gives up 8 s after its first check is answered, so all must change together |
+| The 10 s count from the client's latest repeat, up to a larger bound | **Chosen.** We had thought that presence, the gateways' evictions and the Go client's 8 s must change with it. They only give up on a client, who then makes a new transport, so they stay |
 | An alert for a wrong signature | The client would try again sooner, on the same slow path. It would also end handshakes that [a new try can cure](3160-five-faults-of-the-dtls-handshake.md) |
 
-**Test.** `TestAClientThatKeepsTryingMayAnswerLate` is expected to fail.
+**Fix.** The 10 s count from the client's latest datagram. A handshake still ends after 128 of those.
+
+**Cost.** A client that keeps sending can hold her few kilobytes of state for 21 minutes. She could always begin a new handshake every second.
+
+**Left.** A client that is silent for 10 s has to make a new connection. The 16 failures above are still not explained, and the fleet was not run again.
+
+**Test.** `TestAClientThatKeepsTryingMayAnswerLate` has lost its mark.

@@ -6,13 +6,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/dtls"
 	"github.com/lanternwork/lantern/internal/media/index"
 )
 
 func TestAClientThatKeepsTryingMayAnswerLate(t *testing.T) {
-	knownbug.Expect(t, "her handshake has ended")
 	var outcome error
 	synctest.Test(t, func(*testing.T) {
 		server, identity := must(NewServer(func() func() { return func() {} })), identityOf([sha256.Size]byte{1})
