@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/sim/check/tap"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 // audit checks every packet that any worker sends under a transport's keys,
@@ -19,6 +20,7 @@ type audit struct {
 	scratch tap.Scratch
 	open    *index.Receiver
 	streams map[uint32]*simStream
+	offers  map[offerings]offered
 	// newest is the highest epoch that has sent.
 	newest uint32
 	// told holds the SSRCs that any Route has named.
@@ -56,7 +58,7 @@ func newAudit(keys *index.Keys) audit {
 	swapped := index.Keys(slices.Concat(keys[16:32], keys[:16], keys[44:], keys[32:44]))
 	a := audit{
 		open: index.NewReceiver(swapped.Derive()), streams: map[uint32]*simStream{},
-		told: map[uint32]bool{}, frames: map[[2]uint32]int{}, sequences: map[uint32][2]uint16{},
+		told: map[uint32]bool{}, frames: map[[2]uint32]int{}, sequences: map[uint32][2]uint16{}, offers: map[offerings]offered{},
 	}
 	if err := a.tap.AddKey(keys[16:32], keys[44:]); err != nil {
 		panic(err)
@@ -95,9 +97,11 @@ func (t *simTransport) auditRTP(from *Worker, datagram []byte) *simPacket {
 		t.noteSequence(epoch, binary.BigEndian.Uint16(number))
 	} else {
 		w.Require(p.isPosted(), "P5", "%s sends %s media with no transport-wide sequence number", from.Name, name)
+		t.noteOffer(offerings{epoch, p.SSRC})
 	}
-	// Only a packet that is not the newest epoch's next can break the order.
-	if epoch != s.epoch || epoch != t.newest || p.index != s.last+1 {
+	// Only a packet that is not the newest epoch's next can break the order, unless that is broken already.
+	_, hasOffers := t.offers[offerings{epoch, p.SSRC}]
+	if epoch != s.epoch || epoch != t.newest || p.index != s.last+1 || hasOffers {
 		for _, r := range t.tap.Regressions() {
 			w.Require(t.isKnownBug(r), "P5", "to %s, %s", name, r.What)
 		}
@@ -106,15 +110,31 @@ func (t *simTransport) auditRTP(from *Worker, datagram []byte) *simPacket {
 	return p
 }
 
-// isKnownBug recognizes bug 4481, when it is new: an offer to a client with no signalling, whose SSRC an outage has kept out of the log.
-func (t *simTransport) isKnownBug(r tap.Regression) bool {
-	c, w := t.c, t.c.w
-	if !r.Offer || r.At != w.Now {
-		return r.Offer
+// offerings names the routes that one epoch has posted on one SSRC with no transport-wide number.
+type offerings struct{ epoch, ssrc uint32 }
+
+// offered is what held when those were sent.
+type offered struct {
+	// needless says that one went to a client with a session, or with no outage before it.
+	needless bool
+	// logged is the log's slots at the first.
+	logged []*logpb.Slot
+}
+
+func (t *simTransport) noteOffer(those offerings) {
+	c := t.c
+	o, known := t.offers[those]
+	if !known {
+		o.logged = c.room.replay(uint64(len(c.room.records))).Member(c.id).GetProgress().GetSlots()
 	}
-	slots := c.room.replay(uint64(len(c.room.records))).Member(c.id).GetProgress().GetSlots()
-	unlogged := slots != nil && slots[index.FirstAudio+r.Slot].Ssrc < r.Reached
-	return unlogged && w.Store.fell != 0 && c.attachment == 0
+	o.needless = o.needless || c.w.Store.fell == 0 || c.attachment != 0
+	t.offers[those] = o
+}
+
+// isKnownBug recognizes bug 4481: offers to a client with no signalling, whose SSRC an outage has kept out of the log.
+func (t *simTransport) isKnownBug(r tap.Regression) bool {
+	o := t.offers[offerings{r.Epoch, r.SSRC}]
+	return r.Offer && !o.needless && o.logged != nil && o.logged[index.FirstAudio+r.Slot].Ssrc < r.Reached
 }
 
 func (t *simTransport) noteSequence(epoch uint32, sequence uint16) {

@@ -18,6 +18,13 @@ A page is handed only packets on SSRCs that its description names. That leaves a
 
 Only the last could work. We weighed it by reading and did not build it: it changes the index scheme and costs every client something, to spare packets that harm nobody.
 
+A second look tried to do without the block, and found two more ways that fail.
+
+| Way | Why not |
+| --- | --- |
+| One fixed SSRC for routes, whose indexes follow from the count of claims | A receiver's first packet must have an index below 65,536, and the count leaps past 1,024 when the store begins a new history. A successor cannot know whether she has moved, so every page would also have to wait 1.2 s and turn to that SSRC |
+| The old owner leaves every 256th index of an unlogged SSRC to its successors | Players would count those as lost for the whole outage, and two successors would need indexes of their own |
+
 ## The checkers' excuse
 
 The tap used to pass any packet that held a route on any lower SSRC. It now passes none. It only marks a regression as an offer if all of these hold for every packet of that epoch on that SSRC:
@@ -29,12 +36,12 @@ The tap used to pass any packet that held a route on any lower SSRC. It now pass
 | Checker | Excuses an offer |
 | --- | --- |
 | The end-to-end tests | Never |
-| The seeded simulation | If the store has been down, the log lacks the higher SSRC, and the client has no session |
-| `lantern sim` | If the slot moved within a second of an outage, and the successor had not attached the client |
+| The seeded simulation | If the log lacked the higher SSRC, and at every one of those packets the store had been down and the client had no session |
+| `lantern sim` | If the slot moved within a second of an outage, and the successor had not attached the client by the first packet, nor 250 ms before the last |
 
-The model that checked this noted two ways in which it is still wider than the bug. Offers that go on after she has resumed stay excused, since they are dated by the first. And the seeded simulation asks only for an offer's form if a zombie reaches the higher SSRC afterwards.
+The excuse was at first wider than the bug in two ways, and both are closed. Offers that went on after her resume were dated by the first. And the seeded simulation asked only for an offer's form if a zombie reached the higher SSRC afterwards.
 
 With no excuse at all, one case of the seeded tests fails: the outage of 150 s in `TestACrashAtTheEndOfAnOutageNeedsNoGateway`.
 The slot's media can also go on a left SSRC for a round trip, after a resume that was out of date. No checker excuses that.
 
-**Tests.** `media.TestARouteGoesOnNoSSRCThatItsClientHasLeft` is expected to fail. `tap.TestOnlyAnOfferOfAHigherSSRCIsSetApartOnALeftOne` and three plots in `check` hold the excuse's limits.
+**Tests.** `media.TestARouteGoesOnNoSSRCThatItsClientHasLeft` is expected to fail. `tap.TestOnlyAnOfferOfAHigherSSRCIsSetApartOnALeftOne` and four plots in `check` hold the excuse's limits.

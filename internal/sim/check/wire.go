@@ -12,6 +12,8 @@ const (
 	earlyKept = 64
 	// commitAllowance is how long a working store may take to learn of a change of SSRC.
 	commitAllowance = time.Second
+	// overtakenOffer is how much slower than signalling the media path may be.
+	overtakenOffer = 250 * time.Millisecond
 )
 
 // wire is the part of a participant that sees every datagram at its socket,
@@ -97,7 +99,9 @@ func (w *wire) finish(p *Participant) {
 func (t *trial) judgeOffers(p *Participant) {
 	for _, r := range p.offers {
 		unlogged := touches(Span{r.Left, r.Left + commitAllowance}, slices.Concat(t.noQuorum, t.quorumInDoubt))
-		resumed := slices.ContainsFunc(p.handoffs, func(h handoff) bool { return uint32(h.epoch) == r.Epoch && h.attached <= r.At })
+		// An offer that left before the successor had her resume can be overtaken by its answer.
+		lastLeft := max(r.At, r.Until-overtakenOffer)
+		resumed := slices.ContainsFunc(p.handoffs, func(h handoff) bool { return uint32(h.epoch) == r.Epoch && h.attached <= lastLeft })
 		if !unlogged || resumed {
 			p.found(SequenceRegressed, r.At, "%s", r.What)
 		}

@@ -33,7 +33,8 @@ type run struct{ first, last uint64 }
 type span struct {
 	ssrc, epoch     uint32
 	lowest, highest uint64
-	at              time.Duration
+	// at and until are the times of its first and last packets.
+	at, until time.Duration
 	// offered is the lowest SSRC that its packets have offered the slot. It is 0 unless each was such an offer.
 	offered uint32
 }
@@ -108,11 +109,11 @@ func (s *stream) sentUnder(epoch uint32, index uint64, offered uint32, now time.
 	for i := len(s.spans) - 1; i >= 0; i-- {
 		if r := &s.spans[i]; r.epoch == epoch {
 			r.lowest, r.highest = min(r.lowest, index), max(r.highest, index)
-			r.offered = min(r.offered, offered)
+			r.offered, r.until = min(r.offered, offered), now
 			return
 		}
 	}
-	s.spans = append(s.spans, span{s.ssrc, epoch, index, index, now, offered})
+	s.spans = append(s.spans, span{s.ssrc, epoch, index, index, now, now, offered})
 }
 
 func (s *stream) String() string {

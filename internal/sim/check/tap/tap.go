@@ -173,15 +173,16 @@ func (k *key) ensure(s *stream, ssrc uint32, rtcp bool) *stream {
 
 // Regression is an epoch that sent on a slot at or below what an earlier epoch sent.
 type Regression struct {
-	// At is when the later epoch first sent on that SSRC.
-	At   time.Duration
-	What string
+	// The later epoch sent on the SSRC from At until Until.
+	SSRC      uint32
+	At, Until time.Duration
+	What      string
 	// Epoch is the later one's low bits. The earlier one had sent on the SSRC Reached since the time Left.
 	Epoch, Reached uint32
 	Slot           int
 	Left           time.Duration
 	// Offer says that the later epoch sent nothing there but routes that ask the client to confirm an SSRC above the earlier one's.
-	// That is open bug 4481 if the store was down when the slot moved, and the client had not resumed. Only the caller can know.
+	// That is open bug 4481 if the store was down when the slot moved, and the client had not resumed by the last of them. Only the caller can know.
 	Offer bool
 }
 
@@ -216,7 +217,7 @@ func (s span) regressions(slot int, all []span) (found []Regression) {
 		if !s.fallsBehind(earlier) {
 			continue
 		}
-		r := Regression{At: s.at, Epoch: s.epoch, Reached: earlier.ssrc, Slot: slot, Left: earlier.at, Offer: s.offersAWayPast(earlier)}
+		r := Regression{SSRC: s.ssrc, At: s.at, Until: s.until, Epoch: s.epoch, Reached: earlier.ssrc, Slot: slot, Left: earlier.at, Offer: s.offersAWayPast(earlier)}
 		r.What = fmt.Sprintf("slot %d had SSRC %d, index %d in epoch %d, but epoch %d reached SSRC %d, index %d",
 			slot, s.ssrc, s.lowest, s.epoch, earlier.epoch, earlier.ssrc, earlier.highest)
 		if !r.Offer {
