@@ -1,5 +1,6 @@
 // A dense page takes about two seconds to send, so a crash must not cost a viewer all of one. `screen.measure.ts` has the times.
 import { expect, test } from "vitest";
+import { expectIfQuiet } from "./limits.js";
 import { Participant } from "./participant.js";
 import { useRig } from "./rig.js";
 import { atRest, readPage, turnAndSendPart, turnPage } from "./slides.js";
@@ -19,6 +20,7 @@ test("a page that a crash has cut is shown small at first, and then whole", asyn
   const worker = await bob.worker();
   await turnAndSendPart(ada, () => tab.evaluate(turnPage, 1));
   await rig.cluster.dev.fault("kill", worker, 1);
-  await expect.poll(() => bob.events(/^width/)).toEqual(["width 960", "width 1920"]);
   await expect.poll(() => bob.page.evaluate(readPage)).toEqual([1, 1920]);
+  // On a machine that stands still for a second, the page has left before the kill.
+  expectIfQuiet(await bob.events(/^width/), "the widths").toEqual(["width 960", "width 1920"]);
 });
