@@ -6,9 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
+	"github.com/pion/rtp/codecs"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -173,7 +174,6 @@ func pictureStep(before, after *rtp.Packet) int16 {
 
 // A browser that has seen a TL0PICIDX before takes the frame for received, and after a loss decodes from the wrong picture.
 func TestTheBaseLayersIndexMovesForwardAcrossACrash(t *testing.T) {
-	const baseAt = 4
 	s := newStudio(t)
 	publisher, viewer := s.join(0), s.join(0)
 	camera := publisher.publish(vp8Camera)
@@ -200,40 +200,32 @@ func TestTheBaseLayersIndexMovesForwardAcrossACrash(t *testing.T) {
 	}
 }
 
-// The log predicts the index from its rate, and cannot be told that this has changed.
-func TestTheBaseLayersIndexMovesForwardAcrossACrashInAnOutage(t *testing.T) { changeRateInAnOutage(t) }
-
-func TestAPlayersBaseLayerIndexMovesForwardAcrossACrashInAnOutage(t *testing.T) {
-	knownbug.Expect(t, "it moves by -")
-	changeRateInAnOutage(t, func(t *signalpb.Transport) { t.Unsignalled = true })
-}
-
-// libwebrtc takes an index within 127 of the last for that far from it, and is safe once it is past all that it has seen.
-func TestAPlayersBaseLayerIndexSoonPassesAllThatItHadBeforeACrashInAnOutage(t *testing.T) {
-	const baseAt = 4
-	for outage := 2 * time.Second; outage <= 26*time.Second; outage += 3 * time.Second {
-		s := newStudio(t)
-		publisher, viewer := s.join(0), s.join(0, func(t *signalpb.Transport) { t.Unsignalled = true })
-		camera := publisher.publish(vp8Camera)
-		viewer.watch(0, camera)
-		film := func(length, interval time.Duration) {
-			for range length / interval {
-				payload := vp8Packet(true, camera.keyframeRequests > 0, uint16(camera.index), 0, 100)
-				payload[baseAt], camera.keyframeRequests = uint8(camera.index), 0
-				publisher.send(camera.next(rtp.Header{Timestamp: s.ticks(90), Marker: true}, payload))
-				s.wait(interval)
+// The log predicts the index from its rate, and cannot be told in an outage that this has changed. libwebrtc forgets the indexes that it has seen
+// at a VP8 frame that has none. Otherwise it takes one within 127 of the last for that far from it, and is safe once that is past all that it has seen.
+func TestAfterACrashInAnOutageNoViewerTakesANewFrameForAnOldOne(t *testing.T) {
+	for name, transport := range map[string]func(*signalpb.Transport){"our own client": resumes, "a player": player} {
+		for outage := 2 * time.Second; outage <= 26*time.Second; outage += 3 * time.Second {
+			viewer, got := crashInAnOutage(t, signalpb.Codec_CODEC_VP8, outage, transport)
+			if len(got) != 1+20+20+20 || !viewer.keepsItsSSRCs() {
+				t.Fatalf("%s has had %d frames of 60, and has its SSRCs: %v", name, len(got)-1, viewer.keepsItsSSRCs())
+			}
+			for i, p := range got[1:] {
+				var vp8 codecs.VP8Packet
+				frame, afterNextStart := must(vp8.Unmarshal(p.Payload)), i >= 40
+				if (vp8.L == 1) != afterNextStart || len(frame) != 101 || pictureStep(got[i], p) <= 0 {
+					t.Fatalf("after an outage of %v, frame %d of %s is %x", outage, i, name, p.Payload[:8])
+				}
 			}
 		}
-		film(20*time.Second, 100*ms)
-		s.storeDown = true
-		film(outage, 50*ms)
-		before := len(viewer.from(camera))
-		s.crash(200 * ms)
-		s.storeDown = false
-		s.room.DoubtBases()
-		film(time.Second, 50*ms)
-		got, moved := viewer.from(camera), 0
-		for i := before; i < len(got); i++ {
+	}
+}
+
+// VP9 that has the index cannot go without.
+func TestAVP9BaseLayersIndexSoonPassesAllThatItHadBeforeACrashInAnOutage(t *testing.T) {
+	for outage := 2 * time.Second; outage <= 26*time.Second; outage += 3 * time.Second {
+		_, got := crashInAnOutage(t, signalpb.Codec_CODEC_VP9, outage, player)
+		moved := 0
+		for i := 1; i <= 20; i++ {
 			moved += int(int8(got[i].Payload[baseAt] - got[i-1].Payload[baseAt]))
 		}
 		if moved <= 0 {
@@ -242,29 +234,47 @@ func TestAPlayersBaseLayerIndexSoonPassesAllThatItHadBeforeACrashInAnOutage(t *t
 	}
 }
 
-// A viewer with no gateway confirms no new SSRC.
-func TestAViewerWithNoGatewayGetsVideoAfterACrashInAnOutage(t *testing.T) {
-	s := newStudio(t)
-	camera, viewer := s.join(0).publish(vp8Camera), s.join(0)
+// baseAt is where the tests' VP8 and VP9 have their TL0PICIDX.
+const baseAt = 4
+
+// crashInAnOutage doubles a camera's frame rate in an outage. After the crash come a second of frames, a drain, another second, and a
+// third after a request for a keyframe. It returns the viewer's packets from the last before the crash on.
+func crashInAnOutage(t *testing.T, codec signalpb.Codec, outage time.Duration, transport func(*signalpb.Transport)) (*guest, []*rtp.Packet) {
+	const vp9 = 98
+	s, playsVP9 := newStudio(t), func(t *signalpb.Transport) { t.Vp9PayloadType = vp9 }
+	camera, viewer := s.join(0, playsVP9).publish(codec), s.join(0, playsVP9, transport)
 	viewer.watch(0, camera)
-	camera.film(100)
-	before := viewer.from(camera)
-	viewer.mute = true
+	film := func(length, interval time.Duration) {
+		for range length / interval {
+			key := camera.keyframeRequests > 0 || camera.index == 0
+			payload := vp8Packet(true, key, uint16(camera.index), 0, 100)
+			if codec == signalpb.Codec_CODEC_VP9 {
+				camera.payloadType = vp9
+				copy(payload, []byte{map[bool]byte{true: 0xac, false: 0xec}[key], payload[2], payload[3], 0})
+			}
+			payload[baseAt], camera.keyframeRequests = uint8(camera.index), 0
+			camera.send(camera.next(rtp.Header{Timestamp: s.ticks(90), Marker: true}, payload))
+			s.wait(interval)
+		}
+	}
+	film(20*time.Second, 100*ms)
+	s.storeDown = true
+	film(outage, 50*ms)
+	before := len(viewer.from(camera))
 	s.crash(200 * ms)
+	s.storeDown = false
 	s.room.DoubtBases()
-	camera.film(120)
-	got := viewer.from(camera)
-	if frames := len(got) - len(before); frames < 20 || got[len(got)-1].SSRC != before[0].SSRC {
-		t.Fatalf("%d frames came in 1.2 s, the last on SSRC %d", frames, got[len(got)-1].SSRC)
-	}
-	viewer.mute = false
-	camera.film(200)
-	if got := viewer.from(camera); got[len(got)-1].SSRC == before[0].SSRC {
-		t.Error("the slot has not rolled, though she has confirmed since")
-	}
+	s.wait(10 * ms)
+	film(time.Second, 50*ms)
+	s.drain()
+	film(time.Second, 50*ms)
+	viewer.sendRTCP(&rtcp.PictureLossIndication{MediaSSRC: index.InitialSSRC(index.FirstVideo)})
+	s.wait(10 * ms)
+	film(time.Second, 50*ms)
+	return viewer, viewer.from(camera)[before-1:]
 }
 
-func TestATileInDoubtDoesNotFallBackOnAnSSRCThatItsViewerHasLeft(t *testing.T) {
+func TestATileDoesNotFallBackOnAnSSRCThatItsViewerHasLeft(t *testing.T) {
 	s := newStudio(t)
 	camera, viewer := s.join(0).publish(vp8Camera), s.join(0)
 	viewer.watch(0, camera)
@@ -281,53 +291,6 @@ func TestATileInDoubtDoesNotFallBackOnAnSSRCThatItsViewerHasLeft(t *testing.T) {
 	camera.film(200)
 	if got := viewer.from(camera)[before:]; len(got) == 0 || got[0].SSRC <= known[3] {
 		t.Errorf("%d frames came, which do not begin above SSRC %d", len(got), known[3])
-	}
-}
-
-func TestALateConfirmationShowsNoFrameTwice(t *testing.T) {
-	s := newStudio(t)
-	camera, viewer := s.join(0).publish(vp8Camera), s.join(0)
-	viewer.watch(0, camera)
-	camera.film(100)
-	viewer.mute = true
-	s.crash(200 * ms)
-	s.room.DoubtBases()
-	camera.film(510)
-	ssrcs, _ := viewer.member.SSRCs()
-	before := len(viewer.from(camera))
-	viewer.member.Confirm(ssrcs)
-	s.wait(10 * ms)
-	camera.film(5)
-	if got := viewer.from(camera)[before:]; len(got) != 5 || got[0].SSRC != ssrcs[3] {
-		t.Errorf("%d frames came for the 5 since she confirmed", len(got))
-	}
-}
-
-func changeRateInAnOutage(t *testing.T, viewers ...func(*signalpb.Transport)) {
-	const baseAt = 4
-	s := newStudio(t)
-	publisher, viewer := s.join(0), s.join(0, viewers...)
-	camera := publisher.publish(vp8Camera)
-	viewer.watch(0, camera)
-	film := func(length, interval time.Duration) {
-		for frame := range length / interval {
-			payload := vp8Packet(true, frame%10 == 0, uint16(camera.index), 0, 100)
-			payload[baseAt] = uint8(camera.index)
-			publisher.send(camera.next(rtp.Header{Timestamp: s.ticks(90), Marker: true}, payload))
-			s.wait(interval)
-		}
-	}
-	film(20*time.Second, 100*ms)
-	s.storeDown = true
-	film(10*time.Second, 50*ms)
-	before := viewer.from(camera)
-	s.crash(200 * ms)
-	s.storeDown = false
-	s.room.DoubtBases()
-	film(2*time.Second, 50*ms)
-	last, next := before[len(before)-1], viewer.from(camera)[len(before)]
-	if step := int8(next.Payload[baseAt] - last.Payload[baseAt]); next.SSRC == last.SSRC && step <= 0 {
-		t.Errorf("it moves by %d", step)
 	}
 }
 

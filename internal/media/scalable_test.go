@@ -22,6 +22,8 @@ type scalableCamera struct {
 	viewers []*guest
 	// full has every picture's layers depend on each other, as in L3T3. In L3T3_KEY only a keyframe's do.
 	full bool
+	// apart has no layer depend on another, as in S3T1.
+	apart bool
 	// active is how many layers it sends.
 	active  int
 	picture uint16
@@ -72,7 +74,7 @@ func never() bool { return false }
 // payload ends in the picture's own number.
 func (c *scalableCamera) payload(spatial int, begins, key bool) []byte {
 	const always, predicted, beginning, end, unreferenced = 0xb0, 0x40, 0x08, 0x04, 0x01
-	flags, indices, layered := byte(always|end), byte(spatial<<1), key || c.full
+	flags, indices, layered := byte(always|end), byte(spatial<<1), (key || c.full) && !c.apart
 	if begins {
 		flags = always | beginning
 	}
@@ -156,6 +158,39 @@ func TestAViewerOfAScalableStreamChangesLayersAndFollowsItsTopOne(t *testing.T) 
 			if layer, came := shown[picture]; !came || layer != step.shown {
 				t.Fatalf("at %+v, picture %d is in layer %d (%v)", step, picture, layer, came)
 			}
+		}
+	}
+}
+
+// A WHIP encoder announces no sizes.
+func TestATrackOfOneSizeCarriesOnlyTheLargestOfSeveralStreams(t *testing.T) {
+	c := newScalableCamera(t, false)
+	c.tracks[0].Scalable, c.tracks[0].Layers = false, c.tracks[0].Layers[:1]
+	c.crash(100 * ms)
+	viewer := c.viewers[0]
+	for _, step := range []struct {
+		active int
+		apart  bool
+	}{{2, true}, {3, true}, {2, true}, {1, true}, {3, true}, {3, false}} {
+		if step.active > c.active || step.apart != c.apart {
+			c.keyframeRequests = 1
+		}
+		c.active, c.apart, c.full = step.active, step.apart, !step.apart
+		c.film(40, never)
+		c.drain()
+		c.film(10, never)
+		for _, stream := range viewer.got {
+			clear(stream.packets)
+		}
+		c.film(10, never)
+		var layers []uint8
+		for _, p := range viewer.from(c.feed) {
+			layers = append(layers, p.Payload[3]>>1)
+		}
+		top := uint8(c.active - 1)
+		want := map[bool][]uint8{true: {top, top}, false: {0, 0, 1, 1, 2, 2}}[c.apart]
+		if !slices.Equal(layers, slices.Repeat(want, 10)) {
+			t.Fatalf("at %+v she has the layers %v", step, layers)
 		}
 	}
 }

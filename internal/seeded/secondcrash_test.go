@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// The first successor still remembers a store outage, and so gives video new SSRCs. The second no longer does.
+// The first successor still remembers a store outage, and so gives new SSRCs to people who do not resume. The second no longer does.
 func TestASecondCrashSendsNothingOnAnSSRCThatTheFirstSuccessorHadLeft(t *testing.T) {
 	for seed := range uint64(12) {
 		w := New(seed, nil)
@@ -15,10 +15,14 @@ func TestASecondCrashSendsNothingOnAnSSRCThatTheFirstSuccessorHadLeft(t *testing
 		r := w.Rooms[0]
 		w.Run(4 * time.Second)
 		w.Store.Depose(3 * time.Second)
-		w.Run(3*time.Second + 9700*ms)
+		w.Run(3*time.Second + 9500*ms)
+		for _, c := range r.Clients {
+			c.transport.controlled.confirms = true
+		}
+		r.cutSignalling(2 * time.Second)
 		for range 2 {
 			r.Owner().Kill()
-			w.Run(200*ms + time.Duration(seed)*20*ms)
+			w.Run(640*ms + time.Duration(seed)*20*ms)
 		}
 		w.Finish()
 		w.Verdict(t, "rolls")

@@ -48,3 +48,18 @@ The picture is exposed only between the two keyframes, where it was for up to 12
 **Cost.** One more keyframe for each layer that a standard client watches, after such a crash.
 
 **Test.** `TestAPlayersBaseLayerIndexSoonPassesAllThatItHadBeforeACrashInAnOutage` was up to 92 behind after a second. The marked test of the first step still fails, as it must. No browser's picture was checked.
+
+## No index at all
+
+The way that we had put off is now built, for every viewer, and replaces the change of SSRC. After a crash in an outage, a VP8 tile's frames go without their TL0PICIDX, which RFC 7741 allows. libwebrtc then orders frames by their picture ids alone, and forgets the indexes that it had seen.
+The index returns at the slot's next start from a keyframe, 126 further on. No second keyframe is asked for, and no picture is exposed.
+
+**Trials.** A throwaway build left the index out at two crashes of three, by the clock. With 2% lost, Chromium and Firefox each went through four kills and a drain with no spoilt picture among 400, and no gap of over 180 ms. Chromium and MediaMTX played through four kills by WHEP.
+We never provoked the smear itself in a browser, so that it is gone rests on our reading of libwebrtc.
+
+**Cost.** Until that next start, a lost frame of a higher temporal layer holds the picture up until it is repaired, and another crash costs the tile a keyframe. If such a room is drained to a worker of the last release, the index returns between keyframes, and the viewer has to ask for one.
+Video returns one round trip of signalling sooner than before.
+
+**Left.** VP9 in the non-flexible mode must have the index, so it gets the second keyframe. Chromium and the Go client send the flexible mode, which has none.
+
+**Tests.** `TestAfterACrashInAnOutageNoViewerTakesANewFrameForAnOldOne` replaces the marked test and the three of the change of SSRC. `TestAVP9BaseLayersIndexSoonPassesAllThatItHadBeforeACrashInAnOutage` keeps that of the second keyframe.

@@ -21,3 +21,5 @@
 **Cost.** A viewer who has no gateway can see a smeared picture, if the frame rate changed in the outage and she then loses a base-layer frame. Players already could.
 
 **Tests.** `TestAViewerWithNoGatewayGetsVideoAfterACrashInAnOutage` got no frame before. `TestAnOutageCastsDoubtOnlyOnMeetingsThatItMet` was written with its fix.
+
+The wait and the first test went with the change of SSRC, in [bug 4842](4842-a-jammed-worker-changed-ssrcs-unlogged.md).

@@ -14,3 +14,5 @@
 So the Go client now knows those frames by their checksums, and leaves them out. At first it knew only the 32 frames after each keyframe, and a still screen can repeat all 1,024 that a worker caches. It now knows that many, for a CRC of each and 4 KB a slot.
 
 **Tests.** `TestALateConfirmationShowsNoFrameTwice`, `TestTheFramesThatANewSSRCRepeatsArePlayedOnce` and `TestAllThatANewSSRCRepeatsOfAStillScreenIsPlayedOnce` failed before.
+
+The worker's rule and the first test went with that change of SSRC, in [bug 4842](4842-a-jammed-worker-changed-ssrcs-unlogged.md).

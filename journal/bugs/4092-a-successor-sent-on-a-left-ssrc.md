@@ -11,6 +11,6 @@ Behind a relay the same fix had once been too little, since a successor heard th
 
 **Why no test saw it.** The seeded simulation never told its tap which SSRCs share a slot, so it compared indexes only within one SSRC. It now does.
 
-**Tests.** `seeded.TestOwnerAfterOwnerChangesSSRCUnloggedAndDies` fails without the fix, now that its tap knows the slots. So does `media.TestATileInDoubtDoesNotFallBackOnAnSSRCThatItsViewerHasLeft`.
+**Tests.** `seeded.TestOwnerAfterOwnerChangesSSRCUnloggedAndDies` fails without the fix, now that its tap knows the slots. So does `media.TestATileDoesNotFallBackOnAnSSRCThatItsViewerHasLeft`.
 
 **Cost.** A resume that meets an unconfirmed SSRC takes one more turn of the media loop.

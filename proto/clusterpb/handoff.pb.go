@@ -1212,8 +1212,10 @@ type Segment struct {
 	// How many ticks just below the ceiling are free for late frames. Under 256.
 	Unused uint32 `protobuf:"varint,15,opt,name=unused,proto3" json:"unused,omitempty"`
 	// If followed, the slot has since begun anew, at the picture id next_picture.
-	Followed      bool   `protobuf:"varint,16,opt,name=followed,proto3" json:"followed,omitempty"`
-	NextPicture   uint32 `protobuf:"varint,17,opt,name=next_picture,json=nextPicture,proto3" json:"next_picture,omitempty"`
+	Followed    bool   `protobuf:"varint,16,opt,name=followed,proto3" json:"followed,omitempty"`
+	NextPicture uint32 `protobuf:"varint,17,opt,name=next_picture,json=nextPicture,proto3" json:"next_picture,omitempty"`
+	// Its VP8 goes without a TL0PICIDX.
+	OmitsBase     bool `protobuf:"varint,990,opt,name=omits_base,json=omitsBase,proto3" json:"omits_base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1367,6 +1369,13 @@ func (x *Segment) GetNextPicture() uint32 {
 	return 0
 }
 
+func (x *Segment) GetOmitsBase() bool {
+	if x != nil {
+		return x.OmitsBase
+	}
+	return false
+}
+
 type InboundState struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ssrc   uint32                 `protobuf:"varint,1,opt,name=ssrc,proto3" json:"ssrc,omitempty"`
@@ -1480,7 +1489,9 @@ type LayerState struct {
 	// An H.264 payload with the stream's SPS and PPSs, if they are known.
 	ParameterSets []byte `protobuf:"bytes,13,opt,name=parameter_sets,json=parameterSets,proto3" json:"parameter_sets,omitempty"`
 	// The run's, if that is not its track's own.
-	Codec         signalpb.Codec `protobuf:"varint,14,opt,name=codec,proto3,enum=lantern.signal.Codec" json:"codec,omitempty"`
+	Codec signalpb.Codec `protobuf:"varint,14,opt,name=codec,proto3,enum=lantern.signal.Codec" json:"codec,omitempty"`
+	// If the spatial layers of its VP9 are streams of their own, the one that is forwarded.
+	SoleSpatial   uint32 `protobuf:"varint,991,opt,name=sole_spatial,json=soleSpatial,proto3" json:"sole_spatial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1611,6 +1622,13 @@ func (x *LayerState) GetCodec() signalpb.Codec {
 		return x.Codec
 	}
 	return signalpb.Codec(0)
+}
+
+func (x *LayerState) GetSoleSpatial() uint32 {
+	if x != nil {
+		return x.SoleSpatial
+	}
+	return 0
 }
 
 // Timeline is how a layer's timestamps and VP8 picture ids are kept in order.
@@ -1927,7 +1945,7 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\x06frozen\x18\x04 \x03(\x04R\x06frozen\"0\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x12\n" +
-	"\x04used\x18\x02 \x03(\x06R\x04used\"\xd0\x03\n" +
+	"\x04used\x18\x02 \x03(\x06R\x04used\"\xf0\x03\n" +
 	"\aSegment\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\rR\x05track\x12\x14\n" +
 	"\x05layer\x18\x02 \x01(\rR\x05layer\x12\x0e\n" +
@@ -1947,7 +1965,9 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\rceiling_frame\x18\x0e \x01(\rR\fceilingFrame\x12\x16\n" +
 	"\x06unused\x18\x0f \x01(\rR\x06unused\x12\x1a\n" +
 	"\bfollowed\x18\x10 \x01(\bR\bfollowed\x12!\n" +
-	"\fnext_picture\x18\x11 \x01(\rR\vnextPicture\"\xbb\x01\n" +
+	"\fnext_picture\x18\x11 \x01(\rR\vnextPicture\x12\x1e\n" +
+	"\n" +
+	"omits_base\x18\xde\a \x01(\bR\tomitsBase\"\xbb\x01\n" +
 	"\fInboundState\x12\x12\n" +
 	"\x04ssrc\x18\x01 \x01(\rR\x04ssrc\x12\x10\n" +
 	"\x03mid\x18\x02 \x01(\tR\x03mid\x12\x10\n" +
@@ -1955,7 +1975,7 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\x03rtx\x18\x04 \x01(\bR\x03rtx\x12/\n" +
 	"\x06window\x18\x05 \x01(\v2\x17.lantern.cluster.WindowR\x06window\x12\x1c\n" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x12\n" +
-	"\x04time\x18\a \x01(\x03R\x04time\"\xcf\x03\n" +
+	"\x04time\x18\a \x01(\x03R\x04time\"\xf3\x03\n" +
 	"\n" +
 	"LayerState\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\rR\x05track\x12\x14\n" +
@@ -1974,7 +1994,8 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\x03run\x18\v \x01(\x04R\x03run\x125\n" +
 	"\btimeline\x18\f \x01(\v2\x19.lantern.cluster.TimelineR\btimeline\x12%\n" +
 	"\x0eparameter_sets\x18\r \x01(\fR\rparameterSets\x12+\n" +
-	"\x05codec\x18\x0e \x01(\x0e2\x15.lantern.signal.CodecR\x05codec\"\x8e\x02\n" +
+	"\x05codec\x18\x0e \x01(\x0e2\x15.lantern.signal.CodecR\x05codec\x12\"\n" +
+	"\fsole_spatial\x18\xdf\a \x01(\rR\vsoleSpatial\"\x8e\x02\n" +
 	"\bTimeline\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\rR\ttimestamp\x12\x18\n" +
 	"\apicture\x18\x02 \x01(\rR\apicture\x12\x18\n" +

@@ -111,6 +111,8 @@ type job struct {
 	Name  string `json:"name"`
 	URL   string `json:"url"`
 	Token string `json:"token"`
+	// Mode is the scalability mode of a publisher's one stream. With none it sends simulcast.
+	Mode string `json:"mode"`
 }
 
 func (b *browser) add(j job) {

@@ -35,6 +35,21 @@ func TestVP9AndAV1ArePublishedAndPlayedThroughACrashAndADrain(t *testing.T) {
 	s.wantNobodyLeft()
 }
 
+// Each of its spatial layers is a stream of its own, and a decoder can follow only one.
+func TestVP9InTheModeS2T1IsPlayedThroughADrainAndACrash(t *testing.T) {
+	t.Parallel()
+	s := newStudio(t, cluster.Config{Gateways: 1, Workers: 3, Relays: 1})
+	s.chromium().add(job{URL: s.gateway(0).URL() + "/v1/whip?codec=vp9", Token: s.token("encoder", publisher), Mode: "S2T1"})
+	s.watch("encoder")
+	s.playWithChromium("player", "")
+	s.expected = append(s.expected, picture("player")+" of width 640")
+	s.flows("at first", settled)
+	s.handOff((*cluster.Process).Drain)
+	s.flows("after a drain", settled)
+	s.handOff((*cluster.Process).Kill)
+	s.flows("after a worker's kill", settled)
+}
+
 func TestAnAnswerHasVP9OnlyForThoseWhoAskOrCanFollowAChange(t *testing.T) {
 	t.Parallel()
 	s := newStudio(t, cluster.Config{Gateways: 1, Workers: 1, Relays: 1})

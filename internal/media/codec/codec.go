@@ -73,5 +73,8 @@ func (i *Info) Relabel(payload []byte, picture uint16, temporal uint8) {
 	}
 }
 
+// HasBase reports whether the payload has a TL0PICIDX.
+func (i Info) HasBase() bool { return i.baseAt > 0 }
+
 // Numbered reports whether the payload has a 15-bit picture id.
 func (i Info) Numbered() bool { return i.pictureAt > 0 }

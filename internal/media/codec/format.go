@@ -24,6 +24,8 @@ type Format struct {
 	Normalize func(dst, payload []byte) []byte
 	// Grow makes a frame's last payload take in some bytes that are about to be appended. It is nil if a page could not take them off again.
 	Grow func(payload []byte, bytes int)
+	// OmitBase takes the TL0PICIDX out of an inspected payload, in place. It is nil if that cannot be left out.
+	OmitBase func(info Info, payload []byte) []byte
 	// MayReorder reports that the payload begins a frame which may be shown before earlier ones.
 	MayReorder func(payload []byte) bool
 	// HidesLayer reports that the payload is of a spatial layer which viewers cannot tell from the others.
@@ -64,7 +66,7 @@ func newFormat(codec signalpb.Codec) Format {
 	case signalpb.Codec_CODEC_OPUS:
 		f.Audio = true
 	case signalpb.Codec_CODEC_VP8:
-		f.Numbered, f.Inspect, f.Normalize = true, inspectVP8, Widen
+		f.Numbered, f.Inspect, f.Normalize, f.OmitBase = true, inspectVP8, Widen, omitVP8Base
 	case signalpb.Codec_CODEC_VP9:
 		f.Numbered, f.RefersByNumber, f.Scalable, f.Inspect, f.Normalize = true, true, true, inspectVP9, widenVP9
 	case signalpb.Codec_CODEC_H264:

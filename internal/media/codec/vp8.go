@@ -1,6 +1,9 @@
 package codec
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // The bits of a VP8 payload descriptor (RFC 7741 section 4.2), and of the frame after it.
 const (
@@ -42,6 +45,14 @@ func inspectVP8(payload []byte) Info {
 	}
 	info.Key = info.Start && b[at]&interframe == 0
 	return info
+}
+
+func omitVP8Base(info Info, payload []byte) []byte {
+	if !info.HasBase() {
+		return payload
+	}
+	payload[1] &^= hasBase
+	return slices.Delete(payload, int(info.baseAt), int(info.baseAt)+1)
 }
 
 // Widen appends a VP8 payload to dst with its 7-bit picture id made 15 bits long, which is what

@@ -15,8 +15,6 @@ const (
 	maxBaseError, baseSkip = 24, 64
 	// An index that may be anywhere goes on by longestSkip at a second keyframe. A receiver would take any more for a step back.
 	longestSkip = 126
-	// confirmTimeout is how long a slot whose index is in doubt waits for its new SSRC.
-	confirmTimeout = 600 * time.Millisecond
 )
 
 // baseLog is what the log was last told of a slot's TL0PICIDX.
@@ -71,41 +69,25 @@ func (s *slot) skipBases(crashed, now time.Duration) {
 }
 
 // DoubtBases follows a crash in a store outage, through which the log could not correct its predictions.
-// Video goes on under new SSRCs, of which no receiver remembers anything. A standard client cannot follow that, and gets two keyframes instead.
 func (r *Room) DoubtBases() {
 	for _, m := range r.members {
-		news := false
 		for s := range m.slots.video() {
-			switch {
-			case s.track == nil || !s.track.format.Numbered:
-			case m.isThirdParty():
-				s.bases.astray = true
-			case !s.unconfirmed():
-				s.doubted = s.indexes.Reserve() != s.indexes.SSRC()
-				s.stop()
-				news = news || s.doubted
-			}
-		}
-		if news {
-			r.host.ChangingSSRCs(m)
+			s.bases.astray = s.track != nil
 		}
 	}
 }
 
-// recoverBase follows a slot's start at a keyframe. If its index was astray, the slot asks for another, at which that passes all that its receiver can have seen.
-func (s *slot) recoverBase() {
-	if s.bases.astray {
-		s.bases.astray, s.bases.skip, s.stuck = false, longestSkip, true
+// recoverBase follows a slot's start at a keyframe, if its index was astray. VP8 then goes without one, so that libwebrtc forgets
+// those that it has seen. VP9 cannot, and asks for another keyframe. Either way the next start passes all that the receiver can have seen.
+func (s *slot) recoverBase(g *segment, key *Packet) {
+	astray := s.bases.astray && key.info.HasBase()
+	s.bases.astray = false
+	if !astray {
+		return
+	}
+	s.bases.skip, g.omitsBase = longestSkip, g.layer.format.OmitBase != nil
+	if !g.omitsBase {
+		s.stuck = true
 		s.track.wait()
 	}
-}
-
-// awaitsConfirmation reports that a slot must send nothing yet. A viewer who is slow to confirm may have no gateway,
-// and is better off on the old SSRC, where her picture is at risk only if she loses a frame.
-func (s *slot) awaitsConfirmation(now time.Duration) bool {
-	if s.doubted && now-s.member.takenOver() < confirmTimeout {
-		s.track.wait()
-		return true
-	}
-	return s.unexpected
 }

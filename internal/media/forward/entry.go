@@ -62,7 +62,7 @@ func (s *slot) keyframe(l, current *layer, liveOnly bool, now time.Duration) *Pa
 	case key == nil, !s.plays(l), s.abandoned && l == s.keyLayer && key.Index == s.keyIndex:
 	case l.track.screen() && l.putAway(key, s.member.receivesSince):
 	case l == current && (!s.stuck || key.Index == s.keyIndex || !l.sending()):
-	case (s.recovering(now) || s.movedLate) && key.Track == s.shown && key.Captured < s.captured+sameInstant: //mutant:entry-is-later
+	case s.recovering(now) && key.Track == s.shown && key.Captured < s.captured+sameInstant: //mutant:entry-is-later
 	case !s.mayReplay(current) && s.hasPassed(l, key):
 	default:
 		return key

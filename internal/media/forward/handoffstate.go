@@ -276,7 +276,7 @@ func (s *slot) exportState(now time.Duration) *clusterpb.SlotState {
 				Track: g.layer.track.info.Id, Layer: uint32(g.layer.number), In: g.in, End: g.end, Out: g.out,
 				TimestampOffset: g.offset, Origin: g.origin, Lag: g.lag, Ceiling: g.ceiling, CeilingFrame: g.ceilingFrame, Capped: g.capped, Unused: uint32(g.unused),
 				PictureOffset: uint32(g.picture), BaseOffset: uint32(g.base), Temporal: uint32(g.temporal),
-				Followed: g.followed, NextPicture: uint32(g.nextPicture),
+				Followed: g.followed, NextPicture: uint32(g.nextPicture), OmitsBase: g.omitsBase,
 			})
 		}
 	}
@@ -307,7 +307,7 @@ func (s *slot) importState(state *clusterpb.SlotState) {
 			layer: l, run: l.run, in: g.In, end: g.End, out: g.Out,
 			offset: g.TimestampOffset, origin: g.Origin, lag: g.Lag, ceiling: g.Ceiling, ceilingFrame: g.CeilingFrame, capped: g.Capped, unused: uint8(g.Unused),
 			picture: uint16(g.PictureOffset), base: uint8(g.BaseOffset), temporal: uint8(g.Temporal),
-			followed: g.Followed, nextPicture: uint16(g.NextPicture),
+			followed: g.Followed, nextPicture: uint16(g.NextPicture), omitsBase: g.OmitsBase,
 		})
 	}
 	s.open = state.Open && len(s.segments) > 0
@@ -343,7 +343,8 @@ func (l *layer) give(bytes int, now time.Duration) *clusterpb.LayerState {
 	state := &clusterpb.LayerState{
 		Track: l.track.info.Id, Layer: uint32(l.number), Ssrc: l.in.ssrc, Run: l.run, First: first, Next: l.next,
 		Heard: int64(l.heard), AnchorTimestamp: l.clock.timestamp, AnchorTime: int64(l.clock.at), KeyArrived: int64(l.keyArrived),
-		Timeline: l.timeline.export(), ParameterSets: l.parameterSets.Payload(), Codec: l.betterCodec(),
+		SoleSpatial: uint32(l.soleSpatial),
+		Timeline:    l.timeline.export(), ParameterSets: l.parameterSets.Payload(), Codec: l.betterCodec(),
 	}
 	for i := first; i < l.next && bytes > 0; i++ {
 		if p := l.at(i); p != nil && !p.given {
@@ -416,6 +417,7 @@ func (l *layer) importState(state *clusterpb.LayerState, now time.Duration) {
 	if line := &l.timeline; line.index != 0 {
 		l.in.newest = sighting{l.in.indexes.Highest(), line.newest.timestamp - line.shift.timestamp, line.at}
 	}
+	l.soleSpatial = uint8(state.SoleSpatial)
 	l.parameterSets.Restore(state.ParameterSets)
 	for i := state.First; i < state.Next; i++ {
 		// A screen's holes end with its next keyframe.

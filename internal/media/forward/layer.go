@@ -100,6 +100,9 @@ type upstream struct {
 	reachDue time.Duration
 	reach    uint64
 
+	// soleSpatial is the largest spatial layer that has had a keyframe of its own. Smaller ones are not forwarded.
+	soleSpatial uint8
+
 	parameterSets codec.ParameterSets
 }
 
@@ -108,7 +111,7 @@ type upstream struct {
 func (l *layer) restart(run uint64) {
 	l.run, l.next, l.key, l.idr, l.spokenIndex, l.hole, l.inherited, l.handedFrom = run, 0, 0, 0, 0, 0, 0, 0
 	l.timeline, l.clock, l.losses, l.reachDue, l.reach, l.direct, l.continued = timeline{}, clock{}, feedback.Losses{}, 0, 0, 0, false
-	l.forsaken, l.suspicion = 0, suspicion{}
+	l.forsaken, l.suspicion, l.soleSpatial = 0, suspicion{}, 0
 	for i := range l.cache {
 		l.cache[i].Index = 0
 	}

@@ -78,7 +78,7 @@ func (s *slot) mappingNow(now time.Duration) mapping {
 	}
 	// A paced slot may lack frames that the publisher has forgotten. A resumed one skips far ahead if it starts on a keyframe.
 	paced := s.thinned || m.downlink.tight()
-	if m.transport.FrameTrailers || s.resumed || paced || g.stamp(l.frame) != l.frame+g.offset {
+	if m.transport.FrameTrailers || s.resumed || paced || g.omitsBase || g.stamp(l.frame) != l.frame+g.offset {
 		return mapping{}
 	}
 	current.layer, current.sequence, current.lossy = uint8(l.number), uint16(g.out-g.in), now < m.downlink.lossiness.until

@@ -32,8 +32,6 @@ type refresh struct {
 	refreshed, spacing time.Duration
 	// refusedRepair says that the link has had no room for a repair since that keyframe.
 	refusedRepair bool
-	// movedLate says that the slot has just left an SSRC on which it went on after a crash. It plays no instant of that twice.
-	movedLate bool
 
 	firstFlight firstFlight
 }

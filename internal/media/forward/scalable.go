@@ -14,8 +14,10 @@ import (
 func (l *layer) deal(p *Packet, now time.Duration) {
 	t := l.track
 	if !t.info.Scalable || !l.format.Scalable {
-		t.room.host.Share(p)
-		t.accept(p, now)
+		if l.keepSoleSpatial(p) {
+			t.room.host.Share(p)
+			t.accept(p, now)
+		}
 		return
 	}
 	beginsRun, whole := l.next == 0, *p
@@ -31,6 +33,27 @@ func (l *layer) deal(p *Packet, now time.Duration) {
 	}
 }
 
+// keepSoleSpatial is for a track that has announced one size. In a mode such as S2T1 its spatial layers are streams of their own, of which a decoder
+// can follow only one. So all but the largest are emptied. If a picture ends without that one, the encoder has dropped it: the run ends, and this reports false.
+func (l *layer) keepSoleSpatial(p *Packet) bool {
+	// A smaller layer's keyframe that the others depend on shows another mode.
+	if p.info.Key && (p.info.Spatial > l.soleSpatial || p.info.Supports) {
+		l.soleSpatial = p.info.Spatial
+	}
+	switch {
+	case p.info.Spatial >= l.soleSpatial || len(p.Payload) == 0:
+	case p.Marker && p.Index >= l.next:
+		l.restart(l.run + 1)
+		return false
+	default:
+		p.empty()
+	}
+	return true
+}
+
+// empty leaves a packet only its place in the stream.
+func (p *Packet) empty() { p.Payload, p.Marker, p.info = nil, false, codec.Info{} }
+
 // takeShare makes a packet of the whole stream one of the layer's.
 func (l *layer) takeShare(p *Packet) {
 	p.Layer, p.Run = l.number, l.run
@@ -38,7 +61,7 @@ func (l *layer) takeShare(p *Packet) {
 	spatial, top := int(p.info.Spatial), l.number == len(l.track.layers)-1
 	switch {
 	case spatial < l.number && !p.info.Supports, spatial > l.number && !top:
-		p.Payload, p.Marker, p.info = nil, false, codec.Info{}
+		p.empty()
 	case spatial == l.number && !top:
 		p.Marker = p.Marker || p.info.End
 	}

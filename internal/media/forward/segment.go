@@ -35,6 +35,8 @@ type segment struct {
 	// Added to the VP8 counters.
 	picture uint16
 	base    uint8
+	// omitsBase says that its packets go without their TL0PICIDX.
+	omitsBase bool
 	// A segment is followed once the slot has begun anew, with the picture id nextPicture.
 	followed    bool
 	nextPicture uint16

@@ -130,7 +130,7 @@ func (s *slot) playing() *segment {
 func (s *slot) pump(now time.Duration) {
 	t, m := s.track, s.member
 	// Just after a takeover, a keyframe is requested for those still on their way.
-	ready, awaited := m.live && !s.awaitsConfirmation(now), now-m.room.started < time.Second
+	ready, awaited := m.live && !s.unexpected, now-m.room.started < time.Second
 	switchedOff := t.muted || s.cap == noQuality
 	if switchedOff || !ready && !awaited || s.indexes.Media().Spent() {
 		return
@@ -156,8 +156,8 @@ func (s *slot) pump(now time.Duration) {
 			s.openStream(now)
 			s.begin(l, key, now)
 			s.keyLayer, s.keyIndex, s.keyAt, s.stuck, s.abandoned = l, key.Index, now, false, false
-			s.keyCaptured, s.movedLate, s.refusedRepair = key.Captured, false, false
-			s.recoverBase()
+			s.keyCaptured, s.refusedRepair = key.Captured, false
+			s.recoverBase(s.playing(), key)
 			if key.parameterSets != nil {
 				s.sendParameterSets(key, now)
 			}
