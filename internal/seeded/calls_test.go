@@ -4,6 +4,7 @@ package seeded
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -132,6 +133,62 @@ func TestAMoveWaitsForTheMoversGatewayButNotForEver(t *testing.T) {
 				d.w.Run(2 * second)
 				expect(t, "she has been moved in the end", ada.moved != nil, true)
 				expect(t, "what the host hears", fmt.Sprint(host.heard()), map[bool]string{true: "[her last]", false: "[her last his next]"}[c.byAdmin])
+			})
+		})
+	}
+}
+
+func TestAMoveWaitsUntilOneMoversLastPacketHasReachedAnother(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		var movers []*deskSession
+		for _, identity := range []string{"ada", "bob"} {
+			admission := d.admission(identity)
+			admission.Transport.GatewayDtls, admission.Transport.FollowsMoves = true, true
+			movers = append(movers, d.join(admission))
+			movers[len(movers)-1].sendKeys()
+		}
+		ada, bob := movers[0], movers[1]
+		command := &clusterpb.Command{Room: d.room, Epoch: d.claim().Epoch, Id: 1, Change: changeOf(`move{to:"group" everybody:true}`)}
+		d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Command{Command: command}})
+		d.w.Run(400 * ms)
+		bob.answerFlush()
+		ada.submit(changeOf(`message{topic:"her last"}`))
+		ada.answerFlush()
+		d.w.Run(200 * ms)
+		expect(t, "he has been moved before his gateway has passed that on", bob.moved != nil, false)
+		ada.answerFlush()
+		bob.answerFlush()
+		d.w.Run(200 * ms)
+		expect(t, "he has been moved afterwards", bob.moved != nil, true)
+	})
+}
+
+// answerFlush answers the owner's last question.
+func (s *deskSession) answerFlush() {
+	report := &signalpb.Report{Flushed: s.ofCalls[len(s.ofCalls)-1].GetFlush()}
+	s.link.Send(&clusterpb.ToWorker{Session: s.id, Kind: &clusterpb.ToWorker_Report{Report: report}})
+}
+
+// LiveKit's SDKs ignore a leave while they connect, and some then try again with the token that they had.
+func TestAMoveWaitsForAClientThatIsConnectingOrElseLeavesHer(t *testing.T) {
+	for _, connects := range []bool{true, false} {
+		t.Run(fmt.Sprint(connects), func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				hers, his := d.admission("ada"), d.admission("host")
+				hers.Transport.GatewayDtls, hers.Transport.FollowsMoves = true, true
+				his.Grants.Moderate, his.Grants.MoveTo = true, []string{"group"}
+				ada, host := d.join(hers), d.join(his)
+				host.submit(changeOf(`move{to:"group" identities:"ada"}`))
+				d.w.Run(3 * second)
+				expect(t, "she has been moved while she connects", ada.moved != nil, false)
+				if connects {
+					ada.sendKeys()
+					ada.answerFlush()
+				}
+				d.w.Run(4 * second)
+				expect(t, "she has been moved in the end", ada.moved != nil, connects)
+				result := host.events[slices.IndexFunc(host.events, func(e *signalpb.Event) bool { return e.GetMoveResult() != nil })].GetMoveResult()
+				expect(t, "she counts as having stayed", result.Stayed == 1 && result.Moved == 0, !connects)
 			})
 		})
 	}

@@ -27,5 +27,16 @@ But a socket can have broken unnoticed, and a message can have been held up sinc
 
 **Cost.** A number that is never sent holds her later packets up for one more round trip.
 
-**Left.** A gap is still given up once 1 MiB or 4,096 packets wait behind it. Her repeats come behind those in one stream, so to stop reading would block them too. It is also given up 10 s after a resume whose ICE restart has yet to end, since her socket then answers.
-`TestAPacketThatIsHeldBackAheadOfAFileIsNotLost` is expected to fail.
+## A gap ahead of a file
+
+**Showed as** the same loss, once 1 MiB or 4,096 packets waited behind the gap, or when her ICE restart took over 10 s.
+
+**Our wrong guess** was that a gateway cannot stop reading, since her repeats come behind those packets in one stream. But it need stop only until she resumes. Meanwhile her SDK can queue no more than SCTP's window and 1 MiB, so that is all that lies ahead of her repeats.
+
+**Fix.** At 1 MiB the gateway reads no more until her socket has answered, or she has resumed. After a resume it takes up to 3 MiB. A gap that is known at a resume gets 20 s, which is longer than her SDK allows an ICE restart, and no wait runs out while her data channels are silent.
+
+**Tests.** `TestAPacketThatIsHeldBackAheadOfAFileIsNotLost` was marked, and now plays the resume too. `TestAFileGoesOnBehindANumberThatIsNeverSent` and `TestAPacketIsAwaitedForAsLongAsAnICERestartMayTake` are new. None of this was played with a real SDK.
+
+**Cost.** After a resume, a call can hold 3 MiB in place of one.
+
+**Left.** An app that does not await its sends can have more than that queued inside the SDK.

@@ -89,12 +89,13 @@ func newCall(now time.Time, server *Server, h *hello, main, receiver *delegate.D
 	if receiver != main {
 		c.down = s.newConnection(receiver, c.messages, true)
 	}
-	c.messages.from = c.up
+	c.messages.from, c.messages.connecting = c.up, func() bool { return !c.movable() && !c.left }
 	c.profile = &profile{participantSession: s, changes: s.newQueue(main)}
 	c.publications = &publications{participantSession: s, changes: c.up.changes}
 	c.publications.inheritAudience()
 	c.subscriptions = newSubscriptions(s, receiver)
 	c.deliveries = &deliveries{participantSession: s, to: c.down, floor: s.position, handingOver: map[uint32]time.Time{}}
+	c.messages.owes = c.deliveries.owes
 	c.news = newNews(s, c.publications, c.subscriptions, c.deliveries)
 	c.deliveries.news, c.down.deliveries, c.subscriptions.unlist = c.news, c.deliveries, c.news.unlist
 	c.news.summary, s.save = c.sealedSummary, c.news.renewToken

@@ -87,6 +87,9 @@ func (c *call) fromRoom(m *signalpb.ServerMessage) {
 		c.reportDevice()
 	case *signalpb.ServerMessage_Flush:
 		c.messages.askedToFlush(kind.Flush)
+		if c.hello.onRust() { // A move does not wait as long as its resume takes.
+			c.endResume()
+		}
 	case *signalpb.ServerMessage_Handover:
 		c.handOver(kind.Handover)
 	case *signalpb.ServerMessage_Lossy:

@@ -19,10 +19,9 @@ const (
 	reliableLabel, lossyLabel = "_reliable", "_lossy"
 	// maxPacket is what WebRTC assumes of a peer that states no limit (RFC 8841, section 6.1). A room takes that with a topic of ours.
 	maxPacket = 64 << 10
-	// gapTicks is how long a gap waits for a message of the client's, before its socket is asked whether it works.
-	gapTicks = 2 * pingTimeout
-	// repeatWait is how long after a resume it may take to send those.
-	repeatWait = gapTicks * tick
+	// repeatWait is how long after a resume a client may take to send what she has held back. If she is known to have
+	// skipped a number by then, she gets longRepeatWait: livekit-client first restarts ICE, and allows that 17 s.
+	repeatWait, longRepeatWait = 10 * time.Second, 20 * time.Second
 )
 
 // messages carries packets from the client's data channels to the room.
@@ -32,9 +31,7 @@ type messages struct {
 	outbox *outbox
 	ledger ledger
 	order  sequencer
-	// gap counts the ticks for which order has waited for a packet.
-	gap int
-	// repeats is until when the client may still repeat packets, and busy is when a reliable one was last in hand.
+	// repeats is until when the client may still repeat packets, or zero once that is over. busy is when a reliable one was last in hand.
 	repeats, busy time.Time
 	// paused is until when the client is over its rate.
 	paused time.Time
@@ -44,6 +41,10 @@ type messages struct {
 	fencing bool
 	// flush is nil unless a move waits for her packets. Those that SCTP holds are then not paced.
 	flush *flush
+	// connecting reports that the client has yet to end a handshake.
+	connecting func() bool
+	// owes is that of her deliveries.
+	owes func(position uint64) bool
 }
 
 func newMessages(s *participantSession) *messages {
@@ -56,7 +57,7 @@ func (ms *messages) read(now time.Time) (next time.Time) {
 		ms.busy = now
 	}
 	flushDue, channels := ms.serveFlush(now), ms.from.channels
-	for encoded := channels.Peek(); encoded != nil && !ms.outbox.full(); encoded = channels.Peek() {
+	for encoded := channels.Peek(); encoded != nil && !ms.outbox.full() && !ms.holdsUp(); encoded = channels.Peek() {
 		ms.busy = now
 		if !ms.mayAsk(now, len(encoded)) {
 			next = ms.paused
@@ -68,6 +69,13 @@ func (ms *messages) read(now time.Time) (next time.Time) {
 	ms.outbox.ask()
 	return datachannel.Earliest(next, flushDue)
 }
+
+// holdsUp reports that no more is read until her socket has answered for a gap, or she has resumed and can fill it.
+func (ms *messages) holdsUp() bool {
+	return ms.order.crowded() && !ms.mayRepeat() && !ms.left && ms.flush == nil
+}
+
+func (ms *messages) mayRepeat() bool { return !ms.repeats.IsZero() }
 
 // mayAsk counts a request of some size against the client's rate, unless that must wait until paused.
 func (ms *messages) mayAsk(now time.Time, size int) bool {
@@ -84,6 +92,9 @@ func (ms *messages) takeReliable(encoded []byte, mark datachannel.Mark) {
 		ms.ledger.pass(packet)
 	} else {
 		ms.enqueue(ms.order.take(packet)...)
+		if ms.order.followsGap(packet.GetSequence()) {
+			ms.questionGaps()
+		}
 	}
 	if ms.order.full() {
 		ms.skipGaps()
@@ -196,7 +207,7 @@ func (ms *messages) present(identities []string) (all []*signalpb.Participant) {
 // fenced follows the last commit that an earlier gateway can have caused.
 func (ms *messages) fenced() {
 	ms.fencing, ms.order.last = false, ms.outbox.decided
-	ms.repeats = ms.now.Add(repeatWait)
+	ms.awaitRepeats()
 	if err := ms.from.channels.Resume(); err != nil {
 		ms.from.lose(err)
 	}
@@ -222,27 +233,32 @@ func (ms *messages) finish() bool {
 
 func (ms *messages) tick() {
 	ms.carry()
-	ms.gap++
+	blocked := ms.from.channels.Stalled(ms.now.Add(-tick)) || ms.from.silence > probeTicks
 	switch {
-	case ms.from.channels.Stalled(ms.now.Add(-tick)): // What she repeats may be waiting in her SCTP.
-		ms.gap, ms.repeats = 0, ms.now.Add(repeatWait)
-	case len(ms.order.early) == 0:
-		ms.gap = 0
-	case ms.gap%gapTicks == 0:
+	case !ms.mayRepeat():
+	case blocked: // What she repeats may be waiting in her SCTP.
+		ms.awaitRepeats()
+	case !ms.now.Before(ms.repeats):
+		ms.repeats = time.Time{}
 		ms.questionGaps()
 	}
 }
 
-// heard takes any message on the socket. That may have been held up since before the client began to resume.
-func (ms *messages) heard() {
-	if len(ms.order.early) > 0 && ms.now.After(ms.repeats) {
-		ms.questionGaps()
+// awaitRepeats follows a resume. A successor has her waiting packets only as notes at first.
+func (ms *messages) awaitRepeats() {
+	wait := repeatWait
+	if len(ms.order.early) > 0 || len(ms.ledger.notes) > 0 {
+		wait = longRepeatWait
 	}
+	ms.repeats = ms.now.Add(wait)
 }
 
 // questionGaps gives up the present gaps if the client's socket still answers. It has then not tried to resume since it skipped
 // those numbers, so they will never come. livekit-client spends one on a packet that it finds too large.
 func (ms *messages) questionGaps() {
+	if len(ms.order.early) == 0 || ms.mayRepeat() {
+		return
+	}
 	sock, highest := ms.socket, ms.order.highest()
 	ms.whenRead(func() {
 		if ms.socket == sock {

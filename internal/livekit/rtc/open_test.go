@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/knownbug"
-	"github.com/lanternwork/lantern/proto/livekitpb"
 )
 
 // The owner that knew the packet's TSN has crashed with her gateway.
@@ -24,23 +23,6 @@ func TestTheGoSDKGetsAPacketThatWasLostAmongLossyOnesAsAWholeMachineFailed(t *te
 	if got := b.client.payloads(); got != "xy" {
 		t.Errorf("the client has %q", got)
 	}
-}
-
-// Her socket has broken unnoticed, and she sends more behind a packet that she holds back than a gateway keeps.
-func TestAPacketThatIsHeldBackAheadOfAFileIsNotLost(t *testing.T) {
-	knownbug.Expect(t, "she would be told")
-	onBench(t, func(b *bench) {
-		b.sends("a")
-		b.socket.fake().stalled = true
-		b.client.sequence++
-		for range 20 {
-			b.client.send(&livekitpb.DataPacket{User: &livekitpb.UserPacket{Payload: make([]byte, 60_000)}})
-		}
-		b.keepsCommitting(10 * time.Second)
-		if last := b.messages.order.last; last != 1 {
-			t.Errorf("she would be told that all up to %d have come", last)
-		}
-	})
 }
 
 // The owner that knew her position has crashed with her gateway, and her SDK has forgotten its numbers in the outage.
@@ -71,5 +53,19 @@ func TestAPacketThatAHandoffHasLostIsRepeatedBeforeNewKeys(t *testing.T) {
 	b.roomSays(keylessOwner)
 	if b.askedToResume() && b.commitMessages() == "" {
 		t.Error("she is asked to resume before her packet has come")
+	}
+}
+
+// The owner waits for her gateway for 2 s, and her path ends with her session.
+func TestAMoveThatCannotWaitLosesNoPacketThatSheIsOwed(t *testing.T) {
+	knownbug.Expect(t, "her call has ended")
+	b := benchOf(t, "js")
+	b.client.deaf = true
+	b.getsFromBob("x")
+	b.roomSays(`flush:7`)
+	b.pass(2 * time.Second)
+	b.roomSays(`closed{code:CODE_GONE} pass:"elsewhere"`)
+	if b.ending != nil && b.client.payloads() == "" && b.lastToken().Session.Secret == nil {
+		t.Error("her call has ended, and her token does not say what she lacks")
 	}
 }

@@ -137,6 +137,40 @@ func TestAMoveLosesNoPacketThatTheGatewayHasAcknowledged(t *testing.T) {
 	})
 }
 
+func TestAMoveIsHeldUpUntilSheHasThePacketsThatCameBeforeIt(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.client.deaf = true
+		b.getsFromBob("x")
+		b.roomSays(`flush:7`)
+		b.pass(200 * time.Millisecond)
+		if b.flushed != 0 {
+			t.Fatal("the move may go ahead of a packet that the network has lost")
+		}
+		b.client.deaf = false
+		for range 15 { // Later packets do not hold it up.
+			b.getsFromBob("y")
+		}
+		if got := b.client.payloads(); b.flushed != 7 || !strings.HasPrefix(got, "x") {
+			t.Errorf("she has %q, and the answer is %d", got, b.flushed)
+		}
+	})
+}
+
+func TestAMoveIsHeldUpUntilTheClientHasConnected(t *testing.T) {
+	b := newBench(t)
+	b.roomSays(`flush:7`)
+	b.now = b.now.Add(time.Second)
+	b.settle()
+	if b.flushed != 0 {
+		t.Fatal("the move may go ahead while she would not hear of it")
+	}
+	b.connect()
+	b.pass(100 * time.Millisecond)
+	if b.flushed != 7 {
+		t.Error("the move still waits once she has connected")
+	}
+}
+
 func TestAPacketForSeveralPeopleIsOneRequest(t *testing.T) {
 	onBench(t, func(b *bench) {
 		b.sends("a", "cy", "bob", "cy")

@@ -14,7 +14,7 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// The Rust SDK joins again with the stopping gateway's token, though a successor has sent it packets since.
+// The SDK for Android joins again with the stopping gateway's token, though a successor has sent it packets since.
 func TestARejoinIsGivenNothingThatASuccessorHasSent(t *testing.T) {
 	expectNoCopiesAtRejoin(t, func(sent uint64) uint64 { return sent })
 }
@@ -25,9 +25,26 @@ func TestARejoinIsGivenNothingThatWasSentUnderAnOwnerThatHasCrashed(t *testing.T
 	expectNoCopiesAtRejoin(t, func(uint64) uint64 { return 0 })
 }
 
+// Its resume takes a known time, so no server need remember anything.
+func TestTheRustSDKIsSentNothingWhileItMayJoinAgainWithAStoppingGatewaysToken(t *testing.T) {
+	b := benchOf(t, "node")
+	b.evict()
+	b.pass(3 * time.Second)
+	next := b.crashesAfter(b.lastToken(), []string{"x"}, 0)
+	next.clientSays(`sync{}`)
+	next.pass(3 * time.Second)
+	if got := b.client.payloads(); got != "" {
+		t.Errorf("during its resume the client gets %q", got)
+	}
+	next.pass(time.Second)
+	if got := b.client.payloads(); got != "x" {
+		t.Errorf("afterwards it has %q", got)
+	}
+}
+
 // expectNoCopiesAtRejoin takes what the owner recalls of the position through which she has been sent her packets.
 func expectNoCopiesAtRejoin(t *testing.T, recalled func(sent uint64) uint64) {
-	b := benchOf(t, "node")
+	b := benchOf(t, "android")
 	b.evict()
 	b.pass(3 * time.Second)
 	claims, server := b.lastToken(), newTestServer()

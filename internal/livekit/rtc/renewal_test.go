@@ -142,11 +142,13 @@ func TestAPacketThatARestartLostForGoodIsARejoin(t *testing.T) {
 	b := benchOf(t, "node")
 	b.renews(1)
 	b.sends("c")
+	sent := b.keepsCommitting(time.Second)
 	b.now = b.now.Add(repeatWait)
-	b.clientSays(`ping{}`)
+	b.messages.tick()
 	b.socket.answerPings()
 	b.settle()
-	if sent := b.commitMessages(); sent != "" || b.ending == nil || b.ending.next != livekitpb.Leave_NEXT_REJOIN {
+	sent += b.commitMessages()
+	if sent != "" || b.ending == nil || b.ending.next != livekitpb.Leave_NEXT_REJOIN {
 		t.Errorf("the room has taken %q, and the call's end is %v", sent, b.ending)
 	}
 }

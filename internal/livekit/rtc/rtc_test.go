@@ -114,6 +114,8 @@ type fakeWire struct {
 	// pings have yet to be answered. None is while the wire is stalled.
 	pings   []func()
 	stalled bool
+	// left is set once the client has begun an attempt to resume. It then answers no ping either.
+	left bool
 	// end says how it was closed, if it was.
 	end string
 }
@@ -145,7 +147,7 @@ func (s *socket) sent() (all [][]byte) {
 }
 
 func (s *socket) answerPings() {
-	if s == nil || s.fake().stalled {
+	if s == nil || s.fake().stalled || s.fake().left {
 		return
 	}
 	w := s.fake()

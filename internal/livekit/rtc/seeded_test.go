@@ -151,7 +151,8 @@ func (w *world) act() {
 			w.roomSays(`lossy{from:1 data:"cursor"}`)
 		}
 	case choice == 14 && w.messages.outbox.decided > 0:
-		w.hers, w.client.sequence = append(w.hers, w.text(len(w.hers))), w.client.sequence+1
+		w.hers = append(w.hers, w.text(len(w.hers)))
+		w.holdsBack()
 		w.held = append(w.held, &livekitpb.DataPacket{Sequence: w.client.sequence, User: &livekitpb.UserPacket{Payload: []byte(w.hers[len(w.hers)-1])}})
 	case choice == 15:
 		w.outage = !w.outage
@@ -198,7 +199,10 @@ func playSeeds(t *testing.T, prepare func(*world)) {
 				w.run(time.Duration(w.random.IntN(100)) * time.Millisecond)
 			}
 			w.outage = false
-			w.repeat()
+			if w.held != nil {
+				w.resumes()
+				w.repeat()
+			}
 			w.run(40 * time.Second)
 			var committed []string
 			for _, e := range w.log {

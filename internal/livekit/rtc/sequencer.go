@@ -10,8 +10,9 @@ import (
 	"github.com/lanternwork/lantern/proto/livekitpb"
 )
 
-// A sequencer gives up on a gap once this many packets or bytes wait behind it.
-const maxEarlyPackets, maxEarlyBytes = 4096, 1 << 20
+// A sequencer is crowded once this many packets or bytes wait behind a gap, and gives the gap up at fullFactor times that.
+// The difference is for what a client has queued ahead of her repeats: SCTP's window, and the 1 MiB that livekit-client buffers.
+const crowdedPackets, crowdedBytes, fullFactor = 4096, 1 << 20, 3
 
 // sequencer puts a client's reliable packets in order, and drops copies. livekit-client holds packets back during each attempt
 // to resume, and sends later ones between attempts. Once it has resumed, it repeats all that follow the number that it is told.
@@ -56,8 +57,17 @@ func (s *sequencer) take(packet *livekitpb.DataPacket) (due []*livekitpb.DataPac
 	return due
 }
 
+func (s *sequencer) crowded() bool {
+	return len(s.early) > crowdedPackets || s.earlyBytes > crowdedBytes
+}
+
 func (s *sequencer) full() bool {
-	return len(s.early) > maxEarlyPackets || s.earlyBytes > maxEarlyBytes
+	return len(s.early) > fullFactor*crowdedPackets || s.earlyBytes > fullFactor*crowdedBytes
+}
+
+// followsGap reports that a packet waits, and that the one before it has not come.
+func (s *sequencer) followsGap(number uint32) bool {
+	return s.early[number] != nil && s.early[number-1] == nil
 }
 
 // highest returns the highest number that has come.

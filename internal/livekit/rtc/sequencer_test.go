@@ -2,6 +2,7 @@ package rtc
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,16 +34,14 @@ func TestPacketsThatAResumeHeldBackAreAwaited(t *testing.T) {
 	}
 }
 
-func TestAGapIsGivenUpOnceTheClientShowsThatItIsNotResuming(t *testing.T) {
+// livekit-client spends a number on a packet that it finds too large.
+func TestAGapIsGivenUpAsSoonAsTheClientShowsThatItIsNotResuming(t *testing.T) {
 	onBench(t, func(b *bench) {
-		order := &b.messages.order
-		order.take(&livekitpb.DataPacket{Sequence: 1})
-		order.take(&livekitpb.DataPacket{Sequence: 3})
-		b.clientSays(`ping{}`)
-		b.socket.answerPings()
-		b.settle()
-		if order.last != 3 {
-			t.Errorf("the packets after %d still wait", order.last)
+		b.sends("a")
+		b.client.sequence++
+		b.sends("c")
+		if got := b.keepsCommitting(100 * time.Millisecond); got != "ac" {
+			t.Errorf("the room takes %q", got)
 		}
 	})
 }
@@ -77,13 +76,84 @@ func TestASocketsAnswerGivesUpNoGapThatIsNewerThanTheQuestion(t *testing.T) {
 		order := &b.messages.order
 		order.take(&livekitpb.DataPacket{Sequence: 1})
 		order.take(&livekitpb.DataPacket{Sequence: 3})
-		b.clientSays(`ping{}`)
+		b.messages.questionGaps()
 		order.take(&livekitpb.DataPacket{Sequence: 4})
 		order.take(&livekitpb.DataPacket{Sequence: 6})
 		b.socket.answerPings()
 		b.settle()
 		if order.last != 4 {
 			t.Errorf("the packets after %d still wait", order.last)
+		}
+	})
+}
+
+// holdsBack spends a number, as livekit-client does on a packet that is sent during an attempt to resume. That attempt has left its socket.
+func (b *bench) holdsBack() {
+	b.client.sequence++
+	b.socket.fake().left = true
+}
+
+// sendsFile sends some packets of 60 KB.
+func (b *bench) sendsFile(packets int) (size int) {
+	for range packets {
+		b.client.send(&livekitpb.DataPacket{User: &livekitpb.UserPacket{Payload: make([]byte, 60_000)}})
+	}
+	return packets * 60_000
+}
+
+// Her socket has broken unnoticed, and she sends as much behind a packet that she holds back as her SDK lets her.
+func TestAPacketThatIsHeldBackAheadOfAFileIsNotLost(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.keepTicking()
+		b.sends("a")
+		b.socket.fake().stalled = true
+		b.client.sequence++
+		size := b.sendsFile(42)
+		got := b.keepsCommitting(10 * time.Second)
+		if last := b.messages.order.last; last != 1 {
+			t.Fatalf("she would be told that all up to %d have come", last)
+		}
+		b.resumes()
+		b.client.sequence = 1
+		b.sends("b")
+		got += b.keepsCommitting(time.Minute)
+		if !strings.HasPrefix(got, "ab") || len(got) != 2+size {
+			t.Errorf("the room takes %d bytes, which begin with %.2q", len(got), got)
+		}
+	})
+}
+
+func TestAFileGoesOnBehindANumberThatIsNeverSent(t *testing.T) {
+	for _, justResumed := range []bool{false, true} {
+		onBench(t, func(b *bench) {
+			b.keepTicking()
+			b.sends("a")
+			if justResumed {
+				b.resumes()
+			}
+			b.client.sequence++
+			size := b.sendsFile(25)
+			if got := b.keepsCommitting(time.Minute); len(got) != 1+size {
+				t.Errorf("if she has just resumed (%v), the room takes %d bytes", justResumed, len(got))
+			}
+		})
+	}
+}
+
+func TestAPacketIsAwaitedForAsLongAsAnICERestartMayTake(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.keepTicking()
+		b.sends("a")
+		b.socket.fake().stalled = true
+		b.client.sequence++
+		b.sends("c")
+		b.resumes()
+		got := b.keepsCommitting(17 * time.Second)
+		b.client.sequence = 1
+		b.sends("bc")
+		got += b.keepsCommitting(time.Second)
+		if got != "abc" {
+			t.Errorf("the room takes %q", got)
 		}
 	})
 }

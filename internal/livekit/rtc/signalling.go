@@ -47,7 +47,8 @@ func (c *call) resume(sock *socket, h *hello) {
 	if client := c.hello.GetClient(); client != nil {
 		client.Network = h.GetClient().GetNetwork()
 	}
-	c.messages.repeats, c.mute, c.astray, c.resumeAsked = c.now.Add(repeatWait), 0, 0, time.Time{}
+	c.mute, c.astray, c.resumeAsked = 0, 0, time.Time{}
+	c.messages.awaitRepeats()
 	if c.hello.settles() {
 		c.settled = c.now.Add(settleTime)
 	}
@@ -58,7 +59,7 @@ func (c *call) resume(sock *socket, h *hello) {
 	resumed := &livekitpb.Resumed{IceServers: c.up.iceServers(), Server: model.Server(), LastSequence: max(c.messages.order.last, 1)}
 	c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Resumed{Resumed: resumed}})
 	c.renewKeys()
-	c.awaitRestart()
+	c.awaitRestart(h)
 	c.publications.repeat()
 	c.news.repeat(c.server.toldBy(h))
 	c.negotiator.repeat()
@@ -75,10 +76,14 @@ func (c *call) resume(sock *socket, h *hello) {
 
 // awaitRestart holds packets back until a resume has shown that it will last. If livekit-client has an offer open, it
 // cannot restart ICE and joins again instead. Her token then says exactly which packets her next session must be given.
-func (c *call) awaitRestart() {
+// If the resume of the Rust SDK fails, that joins again with the token that it has shown, whose position must then still be true.
+func (c *call) awaitRestart(h *hello) {
+	sock, wait := c.socket, restartWait
 	c.deliveries.resuming = c.hello.onJS() && c.negotiator.last != nil
-	sock := c.socket
-	c.after(restartWait, func() {
+	if c.hello.onRust() && h.claims.Session.Secret != nil {
+		c.deliveries.resuming, wait = true, settleTime
+	}
+	c.after(wait, func() {
 		if c.socket == sock {
 			c.endResume()
 		}
@@ -105,11 +110,10 @@ func (c *call) sync(m *livekitpb.Sync) {
 // fromClient ignores what it does not know, such as candidates, for which an ICE-lite server has no use.
 func (c *call) fromClient(m *livekitpb.FromClient) {
 	c.mute = 0
-	c.messages.heard()
 	c.vouch()
 	switch kind := m.GetKind().(type) {
 	case *livekitpb.FromClient_Offer:
-		if restarts := c.negotiator.takeOffer(kind.Offer); restarts {
+		if restarts := c.negotiator.takeOffer(kind.Offer); restarts && c.hello.onJS() {
 			c.endResume()
 		}
 	case *livekitpb.FromClient_Answer:

@@ -282,7 +282,7 @@ func TestACrashLosesNoPacketOfWhichOnlyTheStartHasCome(t *testing.T) {
 func TestACrashLosesNoPacketThatWaitsForOneWhichTheSDKWillRepeat(t *testing.T) {
 	onBench(t, func(b *bench) {
 		b.sends("a")
-		b.client.sequence++
+		b.holdsBack()
 		b.sends("cd")
 		if got := b.keepsCommitting(time.Second); got != "a" || b.client.channels.Pending() > 0 {
 			t.Fatalf("%q has committed, and %d bytes are unacknowledged", got, b.client.channels.Pending())

@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -47,6 +46,8 @@ type move struct {
 	newest uint32
 	// asked is when the other room was last asked, and flushBegan when a gateway first was.
 	asked, flushBegan time.Duration
+	// flushedFrom is the log's position at flushBegan, until the gateways have been asked a second time.
+	flushedFrom uint64
 	// invited has a verdict for each participant about whom there is an answer.
 	invited map[uint32]bool
 	refusal *signalpb.Error
@@ -127,7 +128,7 @@ func (m *movers) awaitsAnybody(v *move) bool {
 	if !m.storeUp() || m.leavesRoom(v.Moving) && m.obstacle(v.To) != nil {
 		return false
 	}
-	return m.awaitsInvitations(v) ||
+	return m.awaitsInvitations(v) || m.awaitsConnections(v) ||
 		m.awaitsGateways(v) //mutant:flush-movers
 }
 
@@ -170,17 +171,42 @@ func (m *movers) awaitsInvitations(v *move) bool {
 	return true
 }
 
-// awaitsGateways asks the gateways of those who will leave to flush.
+// willLeave reports whether a move ends the session of one of its people.
+func (m *movers) willLeave(v *move, id uint32) bool { return v.invited[id] || !m.leavesRoom(v.Moving) }
+
+// awaitsConnections comes before the flushes, during which nobody's packets are taken.
+func (m *movers) awaitsConnections(v *move) (waits bool) {
+	if v.flushBegan != 0 || v.age(m.clock()) >= connectWait {
+		return false
+	}
+	for _, id := range v.Participants {
+		if m.willLeave(v, id) && m.flushes.awaitsConnection(id) {
+			waits = true
+		}
+	}
+	return waits
+}
+
+// awaitsGateways asks the gateways of those who will leave to flush. One's flush may commit packets for another, so several are then asked again.
 func (m *movers) awaitsGateways(v *move) (waits bool) {
 	now := m.clock()
 	if v.flushBegan != 0 && now-v.flushBegan >= flushWait {
 		return false
 	}
+	var calls []*person
 	for _, id := range v.Participants {
-		willLeave := v.invited[id] || !m.leavesRoom(v.Moving)
-		if willLeave && m.flushes.awaits(id) {
-			waits, v.flushBegan = true, cmp.Or(v.flushBegan, now)
+		if p := m.flushes.callOf(id); p != nil && m.willLeave(v, id) {
+			calls = append(calls, p)
 		}
+	}
+	waits = m.flushes.askAll(calls)
+	if waits && v.flushBegan == 0 {
+		v.flushBegan, v.flushedFrom = now, m.state.Position()
+	}
+	if !waits && len(calls) > 1 && v.flushedFrom != 0 && m.state.Position() > v.flushedFrom {
+		v.flushedFrom = 0
+		m.flushes.forget(calls)
+		return m.flushes.askAll(calls)
 	}
 	return waits
 }
@@ -198,7 +224,7 @@ func (m *movers) obstacle(to string) *signalpb.Error {
 	return nil
 }
 
-// keepInvited leaves those people in a move's entry whom the other room has invited. Without an answer it refuses the move.
+// keepInvited leaves those people in a move's entry whom the other room has invited, unless they are still connecting. Without an answer it refuses the move.
 func (m *movers) keepInvited(s *Session, entry *logpb.Entry) {
 	moving, v := entry.GetMoving(), s.move
 	s.move = nil
@@ -216,13 +242,14 @@ func (m *movers) keepInvited(s *Session, entry *logpb.Entry) {
 		result := entry.Event.GetMoveResult()
 		moving.Participants = slices.DeleteFunc(moving.Participants, func(id uint32) bool {
 			invited, answered := v.invited[id]
-			if !invited {
+			stays := !invited || m.flushes.connecting(id)
+			if stays {
 				result.Moved, result.Stayed = result.Moved-1, result.Stayed+1
 			}
 			if answered && !invited {
 				result.Refused, result.Refusal = result.Refused+1, v.refusal.GetMessage()
 			}
-			return !invited
+			return stays
 		})
 	}
 }

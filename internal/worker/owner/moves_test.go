@@ -21,7 +21,7 @@ func TestAMoveIsRefusedWhileTheOtherShardIsDown(t *testing.T) {
 		refused bool
 	}{{"near", false}, {"far", true}} {
 		state := room.Restore(&logpb.State{Settings: &logpb.Settings{Version: room.Version}})
-		m := &movers{ownership: &ownership{host: &Host{Store: halfDown{}}, state: state}}
+		m := &movers{ownership: &ownership{host: &Host{Store: halfDown{}}, state: state}, flushes: &flushes{}}
 		entry := &logpb.Entry{Event: &signalpb.Event{}, Detail: &logpb.Entry_Moving{Moving: &logpb.Moving{To: c.to, Participants: []uint32{1}}}}
 		m.keepInvited(&Session{move: &move{Moving: entry.GetMoving(), invited: map[uint32]bool{1: true}}}, entry)
 		if forRetry := entry.Event.GetRejected().GetRetryAfterMs() > 0; forRetry != c.refused || (entry.Detail == nil) != c.refused {
