@@ -33,21 +33,6 @@ const (
 	cutOffMessage   = "the gateway cannot reach the store: use another"
 )
 
-// decoder drops unknown fields, which would otherwise reach the log outside every limit.
-var decoder = proto.UnmarshalOptions{DiscardUnknown: true}
-
-func decode(encoded []byte, m *signalpb.ClientMessage) error {
-	err := decoder.Unmarshal(encoded, m)
-	if request := m.GetRequest(); request.GetNewChange() != nil {
-		request.Change, request.NewChange = request.NewChange, nil
-	}
-	// Only a gateway's own calls may say these.
-	if message := m.GetRequest().GetChange().GetMessage(); message != nil {
-		message.Sequence, message.SpeaksFor, message.Mark = 0, "", 0
-	}
-	return err
-}
-
 // client joins a WebSocket to its session. It is the socket's [socket.Handler], and the session's [session.Client].
 type client struct {
 	*socket.Socket
@@ -103,10 +88,11 @@ func (g *gateway) accept(w http.ResponseWriter, r *http.Request) {
 
 func (c *client) Receive(message []byte) (pause time.Duration) {
 	c.silence.Store(0)
-	m, r := new(signalpb.ClientMessage), c.room.Load()
+	m, problem := decode(message)
+	r := c.room.Load()
 	switch {
-	case decode(message, m) != nil:
-		c.end(session.Failure(signalpb.Error_CODE_INVALID, "each message must be one ClientMessage"))
+	case problem != nil:
+		c.end(problem)
 	case r == nil:
 		name, hello, problem := c.hello(m)
 		if problem == nil {
@@ -129,7 +115,7 @@ func (c *client) Receive(message []byte) (pause time.Duration) {
 		r.post(func(now time.Time, _ *session.Room) { c.session.NoteGoodbye(now, m.GetGoodbye()) })
 		pause = c.sender.delay(time.Now(), len(message))
 	default:
-		pause = c.admit(r, m, len(message))
+		pause = c.admit(r, m, message)
 	}
 	if r != nil {
 		c.notePosition(r, m.GetPosition())

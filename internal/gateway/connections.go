@@ -3,7 +3,6 @@ package gateway
 import (
 	"container/list"
 	"context"
-	"crypto/tls"
 	"errors"
 	"math"
 	"net"
@@ -18,6 +17,9 @@ import (
 const (
 	// maxUnproven is well above the handshakes that are under way when another gateway is lost.
 	maxUnproven = 8192
+	// Each may have sent smallRequest bytes since its last answer, and all together maxLargeRequests beyond that.
+	// Headers can take twenty times their bytes once they are parsed.
+	smallRequest, maxLargeRequests = 4 << 10, 16 << 20
 	// reservedFiles is for links, the ops port and the logs.
 	reservedFiles = 1024
 	// A room takes no newcomer once it has joinShare times as many connections as are free, and no resume from resumeShare times.
@@ -36,7 +38,19 @@ type connections struct {
 	// open has each connection's place in unproven, or nil.
 	open     map[net.Conn]*list.Element
 	unproven list.List
+	// excess is the sum of theirs.
+	excess int
 }
+
+// stranger is an unproven connection.
+type stranger struct {
+	conn net.Conn
+	// sent counts the bytes of its present request, unless that is an admin's.
+	sent    int
+	isAdmin bool
+}
+
+func (s *stranger) excess() int { return max(s.sent-smallRequest, 0) }
 
 func newConnections(limit int) *connections {
 	return &connections{limit: limit, open: map[net.Conn]*list.Element{}}
@@ -63,13 +77,12 @@ func connOf(r *http.Request) net.Conn { return r.Context().Value(connKey{}).(net
 func (cs *connections) track(conn net.Conn, state http.ConnState) {
 	switch state {
 	case http.StateNew:
-		if shed := cs.add(conn); shed != nil {
-			connectionsShed.Inc()
-			if secure, ok := shed.(*tls.Conn); ok {
-				shed = secure.NetConn() // A TLS goodbye would wait on a peer that is not reading.
-			}
-			_ = shed.Close()
+		paced(conn).onRead = func(size int) { shed(cs.weigh(conn, size)...) }
+		if surplus := cs.add(conn); surplus != nil {
+			shed(surplus)
 		}
+	case http.StateIdle:
+		cs.beginRequest(conn, false)
 	case http.StateActive:
 		cs.mu.Lock()
 		defer cs.mu.Unlock()
@@ -82,17 +95,61 @@ func (cs *connections) track(conn net.Conn, state http.ConnState) {
 	}
 }
 
+// shed closes connections below TLS, whose goodbye would wait on a peer that is not reading.
+func shed(conns ...net.Conn) {
+	for _, conn := range conns {
+		connectionsShed.Inc()
+		_ = paced(conn).Close()
+	}
+}
+
 // add returns the connection that must go, if any, which may be the new one.
-func (cs *connections) add(conn net.Conn) (shed net.Conn) {
+func (cs *connections) add(conn net.Conn) (surplus net.Conn) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	cs.open[conn] = cs.unproven.PushBack(conn)
+	cs.open[conn] = cs.unproven.PushBack(&stranger{conn: conn})
 	if cs.unproven.Len() > maxUnproven || len(cs.open) > cs.limit {
-		shed = cs.unproven.Remove(cs.unproven.Front()).(net.Conn)
-		delete(cs.open, shed)
+		surplus = cs.unproven.Front().Value.(*stranger).conn
+		cs.forgetLocked(surplus)
 	}
 	unprovenGauge.Set(float64(cs.unproven.Len()))
-	return shed
+	return surplus
+}
+
+// weigh counts bytes that a connection has sent, and returns those that must go: the oldest with large requests.
+func (cs *connections) weigh(conn net.Conn, size int) (surplus []net.Conn) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if place := cs.open[conn]; place != nil && !place.Value.(*stranger).isAdmin {
+		s := place.Value.(*stranger)
+		cs.setSent(s, s.sent+size)
+	}
+	for place := cs.unproven.Front(); cs.excess > maxLargeRequests; {
+		s := place.Value.(*stranger)
+		place = place.Next()
+		if s.excess() > 0 {
+			cs.forgetLocked(s.conn)
+			surplus = append(surplus, s.conn)
+		}
+	}
+	return surplus
+}
+
+// beginRequest forgets what a connection has sent so far.
+func (cs *connections) beginRequest(conn net.Conn, isAdmin bool) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if place := cs.open[conn]; place != nil {
+		s := place.Value.(*stranger)
+		s.isAdmin = isAdmin
+		cs.setSent(s, 0)
+	}
+}
+
+func (cs *connections) setSent(s *stranger, sent int) {
+	cs.excess -= s.excess()
+	s.sent = sent
+	cs.excess += s.excess()
 }
 
 func (cs *connections) prove(conn net.Conn) {
@@ -103,7 +160,7 @@ func (cs *connections) prove(conn net.Conn) {
 
 func (cs *connections) proveLocked(conn net.Conn) {
 	if place := cs.open[conn]; place != nil {
-		cs.unproven.Remove(place)
+		cs.setSent(cs.unproven.Remove(place).(*stranger), 0)
 		cs.open[conn] = nil
 		unprovenGauge.Set(float64(cs.unproven.Len()))
 	}
@@ -114,7 +171,7 @@ func (cs *connections) doubt(conn net.Conn) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	if place, open := cs.open[conn]; open && place == nil {
-		cs.open[conn] = cs.unproven.PushBack(conn)
+		cs.open[conn] = cs.unproven.PushBack(&stranger{conn: conn})
 		unprovenGauge.Set(float64(cs.unproven.Len()))
 	}
 }
@@ -122,6 +179,10 @@ func (cs *connections) doubt(conn net.Conn) {
 func (cs *connections) forget(conn net.Conn) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
+	cs.forgetLocked(conn)
+}
+
+func (cs *connections) forgetLocked(conn net.Conn) {
 	cs.proveLocked(conn)
 	delete(cs.open, conn)
 }

@@ -43,7 +43,7 @@ func (g *gateway) opener(r *http.Request) delegate.Opener {
 
 // sinceRequest includes the time for which a request lay unread, as in a paused gateway. Its client may have joined elsewhere since.
 func sinceRequest(r *http.Request) time.Duration {
-	if socket, ok := pacedConnOf(r).Stream.(syscall.Conn); ok {
+	if socket, ok := paced(connOf(r)).Stream.(syscall.Conn); ok {
 		if raw, err := socket.SyscallConn(); err == nil {
 			return tcp.SinceData(raw)
 		}

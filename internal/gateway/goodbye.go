@@ -1,12 +1,11 @@
 package gateway
 
 import (
-	"bufio"
 	"io"
 	"net/http"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/gateway/socket"
@@ -24,17 +23,16 @@ const (
 // takeBeacon takes a Resume or a withdrawal, and a Goodbye, from a page that is going away, and may have lost its WebSocket already.
 // It treats them as a connection that has sent both and closed.
 func (g *gateway) takeBeacon(w http.ResponseWriter, r *http.Request) {
-	body := bufio.NewReader(io.LimitReader(r.Body, socket.MaxMessage))
-	read := protodelim.UnmarshalOptions{UnmarshalOptions: decoder, MaxSize: socket.MaxMessage}.UnmarshalFrom
-	var first, second signalpb.ClientMessage
-	readable := read(body, &first) == nil && read(body, &second) == nil
+	body, err := io.ReadAll(io.LimitReader(r.Body, socket.MaxMessage))
+	first, rest := decodeDelimited(body)
+	second, _ := decodeDelimited(rest)
 	namesSession := first.GetResume() != nil || first.GetWithdrawal() != nil
-	if !readable || !namesSession || second.GetGoodbye() == nil {
+	if err != nil || !namesSession || second.GetGoodbye() == nil {
 		http.Error(w, "the body must be a Resume or a withdrawal, and a Goodbye, each behind its size", http.StatusBadRequest)
 		return
 	}
 	c := &client{g: g}
-	name, hello, problem := c.hello(&first)
+	name, hello, problem := c.hello(first)
 	if problem == nil && !hello.Withdrawn && hello.Ticket == nil {
 		problem = session.Failure(signalpb.Error_CODE_INVALID, "the Resume needs the ticket of its last Attached")
 	}
@@ -47,6 +45,16 @@ func (g *gateway) takeBeacon(w http.ResponseWriter, r *http.Request) {
 	}
 	c.leaveRoom(c.room.Load(), second.GetGoodbye())
 	w.WriteHeader(http.StatusAccepted)
+}
+
+// decodeDelimited returns the message that stands behind its size, or nil, and what follows it.
+func decodeDelimited(body []byte) (m *signalpb.ClientMessage, rest []byte) {
+	encoded, size := protowire.ConsumeBytes(body)
+	if size < 0 {
+		return nil, nil
+	}
+	m, _ = decode(encoded)
+	return m, body[size:]
 }
 
 // leaveRoom ends a closed connection's part in its room. If the client said goodbye and is still in the room, the

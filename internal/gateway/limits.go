@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/untrusted"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -67,7 +68,7 @@ func (c *client) Charge(cost int) (pause time.Duration) {
 // admit gives a message to the client's session, unless the client or its room is over a limit.
 // Then a lossy message is dropped and a first attempt refused. Anything else may be needed, or may
 // have been passed on before, so it can only be slowed down.
-func (c *client) admit(r *localRoom, m *signalpb.ClientMessage, size int) (pause time.Duration) {
+func (c *client) admit(r *localRoom, m *signalpb.ClientMessage, encoded []byte) (pause time.Duration) {
 	if m.GetLossy() != nil {
 		c.admitLossy(r, m)
 		return 0
@@ -81,10 +82,10 @@ func (c *client) admit(r *localRoom, m *signalpb.ClientMessage, size int) (pause
 		refuseCongested(c, request)
 		return 0
 	}
-	pause = c.sender.delay(time.Now(), size)
+	pause = c.sender.delay(time.Now(), len(encoded))
 	switch {
 	case pause == 0:
-		r.postMessage(size, func(time.Time, *session.Room) {
+		r.postMessage(untrusted.Size(encoded, m), func(time.Time, *session.Room) {
 			if refusable && c.session.Congested() {
 				refuseCongested(c, request)
 			} else {

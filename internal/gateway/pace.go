@@ -24,15 +24,17 @@ func (l pacedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	paced := &pacedConn{Stream: conn.(tick.Stream)}
-	paced.refill()
-	return paced, nil
+	c := &pacedConn{Stream: conn.(tick.Stream)}
+	c.refill()
+	return c, nil
 }
 
 type pacedConn struct {
 	tick.Stream
 	// allowance is nil once the stream is driven.
 	allowance atomic.Pointer[rate.Limiter]
+	// onRead is told of the bytes until then. It is set before the first Read.
+	onRead func(size int)
 }
 
 func (c *pacedConn) refill() { c.allowance.Store(rate.NewLimiter(strangerRate, strangerBurst)) }
@@ -40,6 +42,7 @@ func (c *pacedConn) refill() { c.allowance.Store(rate.NewLimiter(strangerRate, s
 func (c *pacedConn) Read(b []byte) (int, error) {
 	n, err := c.Stream.Read(b)
 	if allowance := c.allowance.Load(); allowance != nil {
+		c.onRead(n)
 		time.Sleep(allowance.ReserveN(time.Now(), min(n, strangerBurst)).Delay())
 	}
 	return n, err
@@ -59,10 +62,12 @@ func (c *pacedConn) CloseWrite() error {
 }
 
 // trust takes a request that has shown a valid admin token.
-func trust(r *http.Request) { pacedConnOf(r).refill() }
+func (g *gateway) trust(r *http.Request) {
+	paced(connOf(r)).refill()
+	g.connections.beginRequest(connOf(r), true)
+}
 
-func pacedConnOf(r *http.Request) *pacedConn {
-	conn := connOf(r)
+func paced(conn net.Conn) *pacedConn {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}

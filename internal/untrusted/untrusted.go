@@ -12,7 +12,7 @@ import (
 
 const (
 	// A message may have maxWeight fields, where each nested message counts as messageWeight. That is about 1 MiB when it is decoded.
-	maxWeight, messageWeight = 1 << 16, 8
+	maxWeight, messageWeight, weightSize = 1 << 16, 8, 16
 	// A field takes at least this many bytes.
 	leastFieldSize = 2
 )
@@ -27,6 +27,11 @@ func Unmarshal(encoded []byte, m proto.Message) error {
 		return ErrTooManyParts
 	}
 	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, m)
+}
+
+// Size estimates the bytes that a message takes once it has been decoded into m.
+func Size(encoded []byte, m proto.Message) int {
+	return len(encoded) + weightSize*(maxWeight-spend(maxWeight, encoded, m.ProtoReflect().Descriptor()))
 }
 
 // spend returns what a message's fields leave of a weight. It stops once that is below zero, or at a field that the decoder will reject.

@@ -6,8 +6,11 @@ import "sync/atomic"
 const ownShare, maxExcess = 64 << 10, 128 << 20
 
 // Budget bounds the memory of a gateway's backlogs, which the limit on each socket would let reach
-// gigabytes in one room. Once it is spent, clients with more than their share are cut off. Its zero value is ready.
-type Budget struct{ excess atomic.Int64 }
+// gigabytes in one room. Once it is spent, clients with more than their share are cut off. It bounds their input too. Its zero value is ready.
+type Budget struct {
+	excess atomic.Int64
+	intake intake
+}
 
 func (b *Budget) spent() bool { return b.excess.Load() >= maxExcess }
 

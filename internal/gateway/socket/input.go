@@ -17,7 +17,7 @@ var (
 // input cuts a client's bytes into messages and control frames (RFC 6455, section 5).
 type input struct {
 	maxMessage int
-	// unparsed is the caller's buffer while borrowed is set.
+	// unparsed is the caller's buffer, or the tail of one that has held a frame, while borrowed is set.
 	unparsed []byte
 	borrowed bool
 
@@ -29,8 +29,8 @@ type input struct {
 	skip     int64
 	// over is set after a Close frame or a breach of the protocol. Nothing counts from then on.
 	over bool
-	// frames counts those that have been taken or skipped.
-	frames int
+	// frames counts those that have been taken or skipped since it was reset, and messages all that have been taken whole.
+	frames, messages int
 }
 
 // add takes more bytes, which next may change. They are in use until keepRest.
@@ -45,7 +45,9 @@ func (in *input) add(more []byte) {
 
 func (in *input) keepRest() {
 	switch {
-	case len(in.unparsed) == 0 || in.over:
+	case in.over:
+		in.unparsed, in.fragments = nil, nil
+	case len(in.unparsed) == 0:
 		in.unparsed = nil
 	case in.borrowed:
 		in.unparsed = bytes.Clone(in.unparsed)
@@ -77,7 +79,7 @@ func (in *input) next() (op ws.OpCode, payload []byte, err error) {
 			break
 		}
 		in.frames++
-		payload, in.unparsed = rest[:header.Length], rest[header.Length:]
+		payload, in.unparsed, in.borrowed = rest[:header.Length], rest[header.Length:], true
 		ws.Cipher(payload, header.Mask, 0)
 		switch {
 		case header.OpCode == ws.OpClose:
@@ -92,9 +94,21 @@ func (in *input) next() (op ws.OpCode, payload []byte, err error) {
 			payload = append(in.fragments, payload...)
 			in.fragmented, in.fragments = false, nil
 		}
+		in.messages++
 		return ws.OpBinary, payload, nil
 	}
 	return 0, nil, errIncomplete
+}
+
+// expected returns the most that the message can come to of which next lacks the rest, or 0 while little of it is here.
+func (in *input) expected() int {
+	if len(in.unparsed)+len(in.fragments) <= smallMessage {
+		return 0
+	}
+	if header, _, _ := in.header(); header.Fin && !in.fragmented { // With so many bytes, it is whole.
+		return int(header.Length)
+	}
+	return in.maxMessage
 }
 
 // headerReader spares each frame two allocations.

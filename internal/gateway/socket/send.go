@@ -193,12 +193,16 @@ func (s *Socket) hangUp(status []byte) {
 	o.phase, o.due = max(o.phase, leaving), true
 }
 
-// Sweep closes a socket whose client has stopped reading, or has not answered a Close frame.
+// Sweep closes a socket whose client has stopped reading, is too slow over a large message, or has not answered a Close frame.
 // It counts calls and not time, so that a gateway that was stopped blames no client for it. Grace is added to each limit.
 func (s *Socket) Sweep(grace time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	o, limit := &s.output, closeTimeout
+	if s.intakeOverdue(grace) {
+		o.abandon()
+		s.flushLocked(tick.Prompt)
+	}
 	if o.blocked {
 		limit = writeTimeout
 	} else if o.phase == open {

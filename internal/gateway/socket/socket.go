@@ -64,12 +64,16 @@ type Socket struct {
 	// held is a message that the handler has put off until resume.
 	held   []byte
 	resume time.Time
-	// paid is when the last turn's input has been paid for.
+	// paid is when the last turn's input has been paid for, or a large message may ask for memory again.
 	paid   time.Time
 	closed bool
+	room   string
 
 	mu     sync.Mutex
 	output output
+	// Only turns change reserved. Sweeps count reservedFor.
+	reserved    reservation
+	reservedFor time.Duration
 }
 
 // scratch has the buffers for a turn.
@@ -104,7 +108,11 @@ func (s *Socket) SetLimits(message, backlog int) {
 }
 
 // Join has the socket share its turns with the others of a room, so that a large room cannot crowd a small one out.
-func (s *Socket) Join(room string) { s.stream.Join(room) }
+// Its large messages are that room's too. The call comes before Start, or from the handler.
+func (s *Socket) Join(room string) {
+	s.room = room
+	s.stream.Join(room)
+}
 
 // Start begins the calls to a handler.
 func (s *Socket) Start(handler Handler) {
@@ -125,6 +133,7 @@ func (s *Socket) serve() {
 		return
 	}
 	s.closed = true
+	s.release()
 	s.mu.Lock()
 	s.output.abandon()
 	lagged := s.output.lagged
@@ -165,6 +174,11 @@ func (s *Socket) readRation(buffer []byte) error {
 		return nil
 	}
 	for s.parse(nil); s.held == nil; {
+		if !s.reserve() {
+			s.paid = time.Now().Add(intakePause)
+			s.wakeAfter(intakePause)
+			break
+		}
 		n, err := s.conn.Read(buffer)
 		s.parse(buffer[:n])
 		if errors.Is(err, tick.ErrWouldBlock) {

@@ -20,7 +20,7 @@ import (
 // benchAs is a connected call of a client whose URL has some parameters.
 func benchAs(t *testing.T, query string) *bench {
 	values, _ := url.ParseQuery(query) // The tests' own are well formed.
-	said, err := parseHello(values)
+	said, _, err := parseHello(values)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -15,6 +15,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/bearer"
 	"github.com/lanternwork/lantern/internal/livekit/access"
 	"github.com/lanternwork/lantern/internal/room/summary"
@@ -39,6 +41,20 @@ type hello struct {
 	// twoConnections says that the client receives on a second peer connection, for which it awaits offers.
 	twoConnections bool
 	firefox        bool
+	// size estimates the memory that the Hello takes.
+	size int
+}
+
+const (
+	// maxClient bounds what a client says of itself, which its call keeps.
+	maxClient = 4 << 10
+	// attributeSize is about what an entry of a map takes besides its text.
+	attributeSize = 100
+)
+
+// trim drops what a call needs only as it begins.
+func (h *hello) trim() {
+	h.Offer, h.Tracks, h.Sync, h.Attributes, h.Metadata = nil, nil, nil, nil, ""
 }
 
 func (s *Server) readHello(r *http.Request) (*hello, error) {
@@ -52,13 +68,16 @@ func (s *Server) readHello(r *http.Request) (*hello, error) {
 	case !h.claims.Video.RoomJoin || h.claims.Video.Room == "" || h.claims.Subject == "":
 		return nil, refuse(signalpb.Error_CODE_UNAUTHENTICATED, "a token that joins needs an identity, a room and the grant roomJoin")
 	}
-	if h.Hello, err = parseHello(query); err != nil {
+	if h.Hello, h.size, err = parseHello(query); err != nil {
 		return nil, refuse(signalpb.Error_CODE_INVALID, "the URL's parameters cannot be read: %v", err)
+	}
+	if proto.Size(h.GetClient())+len(h.GetParticipantSid()) > maxClient {
+		return nil, refuse(signalpb.Error_CODE_INVALID, "a client may describe itself in %d bytes at most", maxClient)
 	}
 	return h, nil
 }
 
-func parseHello(query url.Values) (*livekitpb.Hello, error) {
+func parseHello(query url.Values) (_ *livekitpb.Hello, size int, _ error) {
 	if query.Has("join_request") {
 		return unpackHello(query.Get("join_request"))
 	}
@@ -81,7 +100,7 @@ func parseHello(query url.Values) (*livekitpb.Hello, error) {
 	if err == nil && len(attributes) > 0 {
 		err = json.Unmarshal(attributes, &h.Attributes)
 	}
-	return h, err
+	return h, len(attributes) + attributeSize*len(h.Attributes), err
 }
 
 // toRawURL takes either of base64's alphabets, with or without padding.
@@ -91,25 +110,25 @@ func decodeParameter(text string) ([]byte, error) {
 	return base64.RawURLEncoding.DecodeString(toRawURL.Replace(text))
 }
 
-func unpackHello(text string) (*livekitpb.Hello, error) {
+func unpackHello(text string) (_ *livekitpb.Hello, size int, _ error) {
 	encoded, err := decodeParameter(text)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	var packed livekitpb.PackedHello
 	if err := untrusted.Unmarshal(encoded, &packed); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	encoded = packed.GetHello()
 	if packed.GetGzip() {
 		unzipped, err := gzip.NewReader(bytes.NewReader(encoded))
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		if encoded, err = io.ReadAll(http.MaxBytesReader(nil, unzipped, maxSignal)); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	}
 	h := new(livekitpb.Hello)
-	return h, untrusted.Unmarshal(encoded, h)
+	return h, untrusted.Size(encoded, h), untrusted.Unmarshal(encoded, h)
 }

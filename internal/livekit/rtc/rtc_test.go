@@ -356,7 +356,7 @@ func FuzzHello(f *testing.F) {
 	f.Add("reconnect=1&sid=PA_1&attributes=eyJhIjoiYiJ9&client_protocol=2")
 	f.Fuzz(func(t *testing.T, text string) {
 		query, _ := url.ParseQuery(text)
-		if h, err := parseHello(query); err == nil {
+		if h, _, err := parseHello(query); err == nil {
 			if _, err := proto.Marshal(h); err != nil {
 				t.Error(err)
 			}

@@ -169,7 +169,13 @@ func (s *Server) connect(w http.ResponseWriter, r *http.Request) error {
 	// A join replaces whoever has that identity, so a link preview must not make one.
 	case r.Header.Get("Sec-WebSocket-Key") == "":
 		return refuse(signalpb.Error_CODE_INVALID, "this URL takes a WebSocket")
-	case h.GetResume():
+	case !s.Sockets.Reserve(h.claims.Video.Room, h.size):
+		err := refuse(signalpb.Error_CODE_UNAVAILABLE, "too many large requests for this room are waiting at the gateway")
+		s.noteRefusedJoin(h.claims, err)
+		return err
+	}
+	defer s.Sockets.Release(h.claims.Video.Room, h.size)
+	if h.GetResume() {
 		s.resume(w, r, h)
 		return nil
 	}

@@ -38,7 +38,7 @@ func (c *call) welcome(sock *socket) {
 			c.negotiator.sendAnswer()
 		}
 	}
-	c.hello.Offer, c.hello.Tracks = nil, nil
+	c.hello.trim()
 }
 
 func (c *call) resume(sock *socket, h *hello) {
@@ -68,6 +68,7 @@ func (c *call) resume(sock *socket, h *hello) {
 	if sync := h.GetSync(); sync != nil {
 		c.sync(sync)
 	}
+	h.trim()
 	for _, conn := range c.connections() {
 		conn.silence = 0
 		conn.session.ExpectRestart()
