@@ -40,6 +40,9 @@ type Monitor struct {
 	// inService counts those that the last Judge found awaiting judgement.
 	inService int
 	verdicts  []Verdict
+	// chokedAt is when a jam last had a worker choked.
+	jammed   bool
+	chokedAt time.Time
 
 	evidence evidence
 	panel    panel
@@ -80,6 +83,7 @@ func (m *Monitor) Begin(now time.Time) {
 // A verdict needs quorum observers, the leader among them.
 func (m *Monitor) Judge(quorum int) []Verdict {
 	m.verdicts = nil
+	m.noticeJam()
 	m.judge(quorum)
 	m.inquire()
 	m.diagnose()

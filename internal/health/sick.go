@@ -23,6 +23,8 @@ const (
 	worseFactor = 2
 	// fewestLostPeople keeps one household's bad network from emptying a quiet worker.
 	fewestLostPeople = 3
+	// Over these shares of its people must have lost a worker, in one in lostRoomShare of its rooms.
+	lostShare, lostShareInJam, lostRoomShare = 0.5, 0.9, 3
 	// For linkMemory after its clients have suffered, a worker is avoided from linkShare of the load that it had then.
 	linkMemory, linkShare = 30 * time.Minute, 0.6
 )
@@ -44,12 +46,11 @@ func (m *Monitor) diagnose() {
 	fleet := 0
 	usualStall := sync.OnceValue(func() uint32 { return median(m.workers, (*clusterpb.Heartbeat).GetStallMs) })
 	usualStolen := sync.OnceValue(func() float32 { return median(m.workers, (*clusterpb.Heartbeat).GetStolen) })
-	jammed := sync.OnceValue(m.jammed)
 	for _, w := range m.workers {
 		var symptom string
 		if w.Alive() {
 			fleet++
-			symptom = m.symptom(w, usualStall, jammed)
+			symptom = m.symptom(w, usualStall)
 			// Stolen time is only a warning. Mostly it comes in slices that nobody notices, and soon passes (journal/sick-workers.md).
 			if stolen := w.Heartbeat.GetStolen(); stolen >= maxStolen && stolen >= worseFactor*usualStolen() {
 				m.avoidMachine(w)
@@ -73,7 +74,7 @@ func (m *Monitor) diagnose() {
 			timeout = sharedStutterTimeout
 		}
 		switch {
-		case mayEmpty && w.ailing.Lasted(m.now, timeout):
+		case mayEmpty && w.ailing.Lasted(m.now, timeout) && (symptom != WhyImpaired || !w.followsAnotherLink()):
 			m.avoid(w, symptom, MostAvoidance) // With its rooms gone it will look well, and idle.
 			if symptom == WhyImpaired && !w.Sidelined() {
 				w.link = linkLimit{w.work.Load(), m.now.Add(linkMemory)}
@@ -116,11 +117,11 @@ func (m *Monitor) canSideline(sick []*Worker, symptoms []string, fleet int) bool
 	return 2*len(sick) < fleet && !mass(unexplained+1, fleet) && m.fleet.CanCarry(Easily, well)
 }
 
-func (m *Monitor) symptom(w *Worker, usualStall func() uint32, jammed func() bool) string {
+func (m *Monitor) symptom(w *Worker, usualStall func() uint32) string {
 	switch {
-	case w.lostPeople >= fewestLostPeople && 2*w.lostPeople > int(w.Heartbeat.GetParticipants())-w.absentPeople && !w.work.BroughtIn():
+	case w.lostByMost() && !w.work.BroughtIn():
 		return WhyUnreachable
-	case w.Heartbeat.GetImpaired() && !jammed() && !w.work.BroughtIn():
+	case w.Heartbeat.GetImpaired() && !m.atNetworksLimit() && !w.work.BroughtIn():
 		return WhyImpaired
 	case w.Heartbeat.GetStutters() && w.Heartbeat.GetStallMs() >= worseFactor*usualStall():
 		return WhyStutters
@@ -128,26 +129,15 @@ func (m *Monitor) symptom(w *Worker, usualStall func() uint32, jammed func() boo
 	return ""
 }
 
-// jammed reports that clients suffer on so many workers that the cause lies between them and the whole fleet.
-// To move their rooms, or only their standbys, would then add to it.
-func (m *Monitor) jammed() bool {
-	var suffering []*Worker
-	fleet := 0
-	for _, w := range m.workers {
-		if !w.Alive() {
-			continue
-		}
-		fleet++
-		if w.Heartbeat.GetSuffering() {
-			suffering = append(suffering, w)
-		}
+// lostByMost reports that most of a worker's people cannot reach it, and not just those of a few large rooms, which are rescued singly.
+// A jam keeps many from every worker, so it then takes nearly all.
+func (w *Worker) lostByMost() bool {
+	present, share := int(w.Heartbeat.GetParticipants())-w.absentPeople, lostShare
+	if w.monitor.jammed {
+		share = lostShareInJam
 	}
-	if !mass(len(suffering), fleet) {
-		return false
-	}
-	apart := slices.ContainsFunc(suffering, func(w *Worker) bool { return !suffering[0].Near(w) })
-	everywhere := !slices.ContainsFunc(m.workers, func(w *Worker) bool { return w.Alive() && !suffering[0].Near(w) })
-	return apart || everywhere && 2*len(suffering) > fleet
+	inManyRooms := lostRoomShare*len(w.lostIn) >= int(w.Heartbeat.GetRooms())
+	return w.lostPeople >= fewestLostPeople && float64(w.lostPeople) > share*float64(present) && inManyRooms
 }
 
 // FromClients reports whether a reason for a move rests on how clients fare.

@@ -209,7 +209,7 @@ func (m *Monitor) judge(quorum int) {
 	// to be on their side, and moving rooms would spread it.
 	if suspect := unlinked + foundUnreachable; !mass(suspect, fleet+foundUnreachable) && unlinked < fleet-doubted {
 		for _, w := range unreachable {
-			if !w.Failed() {
+			if !w.Failed() && !w.inBadJam() {
 				m.fail(w, Unreachable)
 			}
 		}
@@ -274,7 +274,7 @@ func (m *Monitor) silence(w *Worker, quorum int, spare bool) Finding {
 	switch {
 	case w.exited() || w.Identity == nil:
 		return ""
-	case w.mayOnlyBeStarved():
+	case w.mayOnlyBeStarved(), w.mayOnlyBeJammed():
 		return ""
 	case w.Overdue && !w.Closed && m.objection(w) == "":
 		return Silent

@@ -44,6 +44,8 @@ type Worker struct {
 	link    linkLimit
 	// ailing holds while it shows a symptom.
 	ailing spell.Spell
+	// clearedAt is when a jam last ended its being emptied.
+	clearedAt time.Time
 }
 
 // Observe takes the leader's own view of the worker.

@@ -23,6 +23,8 @@ const (
 	targetLoad = 0.6
 	// While others have room, a worker at fullLoad refuses joins once no room has left it for fullTimeout.
 	fullTimeout = 2 * time.Second
+	// After a jam has choked a worker, the fleet's people may grow by this share in a second, and by at least one.
+	growthAfterJam = 0.005
 	// Workers are told their limits every limitEvery.
 	limitEvery = 100 * time.Millisecond
 	// LimitLifetime is how long one holds.
@@ -36,10 +38,11 @@ type JoinLimit struct {
 	PerSecond float64
 }
 
-// Filled is a worker that has just begun to refuse joins, for its own load or the fleet's.
+// Filled is a worker that has just begun to refuse joins, for its own load or the fleet's, or in a jam.
 type Filled struct {
 	Worker          *logpb.Worker
 	Load, FleetLoad float64
+	Jammed          bool
 }
 
 // used is the burden of the serving workers.
@@ -110,18 +113,23 @@ func (p *Placer) limitJoins() {
 	if r.exhausted || unmeasured > spare && p.margin() > 0 {
 		r.crowdAt = p.now
 	}
+	slowed, mostPerSecond := 2*unmeasured > spare || p.now.Sub(r.crowdAt) < fullTimeout, math.Inf(1)
+	if p.Health.LatelyChoked() { // The crowd that was refused would else bring the jam back at once.
+		slowed, mostPerSecond = true, max(growthAfterJam*used.seats, 1)
+	}
 	for _, w := range p.workers {
-		refuse := r.exhausted || w.full.Lasted(p.now, fullTimeout)
+		refuse := r.exhausted || w.full.Lasted(p.now, fullTimeout) || w.Choked()
 		if refuse && !w.refuses && w.Alive() {
-			p.plan.Filled = append(p.plan.Filled, Filled{w.Identity, w.load(), load - p.margin()})
+			p.plan.Filled = append(p.plan.Filled, Filled{w.Identity, w.load(), load - p.margin(), w.Choked()})
 		}
 		w.refuses = refuse
-		if w.Alive() && (refuse || 2*unmeasured > spare || p.now.Sub(r.crowdAt) < fullTimeout) {
+		if w.Alive() && (refuse || slowed) {
 			// Half of the spare capacity is shared evenly, and half goes where people are joining.
 			part := (1/float64(r.workers) + (w.now.cost-w.measured.cost)/max(unmeasured, 1)) / 2
 			// It must last until the next limit. Joins in other shards show only in heartbeats.
 			lasts := limitEvery + time.Duration(min(w.shards()-1, 1))*health.WatchedHeartbeatEvery
-			p.plan.JoinLimits = append(p.plan.JoinLimits, JoinLimit{w.ID, refuse, part * spare / p.usualCost / lasts.Seconds()})
+			perSecond := min(part*spare/p.usualCost/lasts.Seconds(), mostPerSecond/float64(r.workers))
+			p.plan.JoinLimits = append(p.plan.JoinLimits, JoinLimit{w.ID, refuse, perSecond})
 		}
 	}
 }
@@ -132,7 +140,12 @@ func (p *Placer) NoWorker() bool {
 }
 
 // Crowded reports that even the smallest new room would be refused.
-func (p *Placer) Crowded() bool { return !p.hasSeats(&room{}) || p.tooLoadedForRooms() }
+func (p *Placer) Crowded() bool { return !p.hasSeats(&room{}) || p.tooLoadedForRooms() || p.choked() }
+
+// choked reports that a jam has left no worker for a new room.
+func (p *Placer) choked() bool {
+	return slices.ContainsFunc(p.workers, (*worker).Choked) && !slices.ContainsFunc(p.workers, func(w *worker) bool { return w.serving() && !w.Choked() })
+}
 
 func (p *Placer) tooLoadedForRooms() bool { return p.loadForRooms() >= maxLoad }
 

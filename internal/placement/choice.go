@@ -137,7 +137,7 @@ func (p *Placer) admit(r *room) *worker {
 	}
 	spread := r.Expected == 0 && len(p.workers) > fewWorkers
 	rank := func(w *worker) float64 {
-		if w.draining() || w.load() >= maxLoad {
+		if w.draining() || w.load() >= maxLoad || w.Choked() {
 			return math.Inf(1)
 		}
 		rank := p.rank(w, r) + w.crowding(r)

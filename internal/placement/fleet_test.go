@@ -95,10 +95,11 @@ type member struct {
 	unreached, impaired      bool
 	stutters, neverLinked    bool
 	shortOfMemory, suffering bool
+	choked                   bool
 	drainedIn                []uint32
 	stolen                   float32
 	timeoutMs, stallMs       uint32
-	heavyCapacity            uint32
+	heavyCapacity, rooms     uint32
 	// lost is how many people of each room cannot reach the worker.
 	lost func(room string) int
 	// A worker that has observers sends a heartbeat only now and then.
@@ -350,7 +351,7 @@ func (f *fleet) report() {
 	for i, m := range f.members {
 		heartbeat := &clusterpb.Heartbeat{
 			Stopping: m.stopping, Unreached: m.unreached, Impaired: m.impaired, Stutters: m.stutters, Stolen: m.stolen, TimeoutMs: m.timeoutMs, StallMs: m.stallMs, Capacity: testCapacity,
-			ShortOfMemory: m.shortOfMemory, Suffering: m.suffering,
+			ShortOfMemory: m.shortOfMemory, Suffering: m.suffering, Choked: m.choked, Rooms: m.rooms,
 			NeverLinked: m.neverLinked, DrainedIn: m.drainedIn, HeavyCapacity: m.heavyCapacity,
 			Observers: uint32(m.observers), Participants: uint32(people[i]), LargeRooms: uint32(large[i]), Load: m.load,
 		}
@@ -380,7 +381,7 @@ func (f *fleet) lostOn(m *member) (rooms []*clusterpb.RoomReach) {
 		return nil
 	}
 	for name, owner := range f.owners {
-		if owner == m {
+		if owner == m && m.lost(name) > 0 {
 			room := &clusterpb.RoomReach{Room: name}
 			for person := range m.lost(name) {
 				room.Lost = append(room.Lost, uint32(person))

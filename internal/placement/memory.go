@@ -44,8 +44,10 @@ func (p *Placer) remember(r *room, why string, at time.Time) {
 		if r.previous != nil {
 			r.previous.shedAt = spell.Later(r.previous.shedAt, at)
 		}
-	case WhyUnreachable, WhyImpaired:
+	case WhyUnreachable:
 		r.troubledAt = at
+	case WhyImpaired:
+		r.troubledAt, r.impairedOn, r.impairedAt = at, r.previous, at
 	}
 }
 

@@ -13,7 +13,9 @@ const (
 	// If a move does not help people to reach their room, the fault is likely to be on their side. The room waits
 	// firstRescueWait for its next try, and rescueBackoff times as long for each later one.
 	firstRescueWait, maxRescueWait = 2 * time.Second, 10 * time.Minute
-	rescueBackoff                  = 4
+	rescueBackoff, rescueMemory    = 4, 2 * maxRescueWait
+	// Among fewestToShare workers or more, one is to blame only if it has over strandedFactor times as many such rooms as is usual.
+	fewestToShare, strandedFactor = 3, 2
 	// Such rooms have no media to lose, so they go at rescuePace times a drain's pace, and a rescueBurst of that at once.
 	rescuePace, rescueBurst = 5, time.Second
 )
@@ -26,6 +28,9 @@ type rescue struct {
 	rescueWait time.Duration
 	// troubledAt is when it last moved for what its clients suffered, or they last suffered again after that.
 	troubledAt time.Time
+	// impairedOn is the last worker that it left for being impaired, at impairedAt.
+	impairedOn *worker
+	impairedAt time.Time
 	// strandedAt is when it was last on a worker that was found unreachable.
 	strandedAt time.Time
 	// recalledAt is when it last left a worker that nobody had been told of.
@@ -95,9 +100,34 @@ func (p *Placer) recallRooms(from *worker) {
 	}
 }
 
+// usuallyStranded returns how many stranded rooms three quarters of the workers have at least. It leaves
+// out those that have been moved for that before, since a room behind a firewall stays so for its whole meeting.
+func (p *Placer) usuallyStranded() int {
+	movedBefore := func(r *room) bool { return p.now.Sub(r.rescuedAt) <= rescueMemory }
+	var counts []int
+	for _, w := range p.workers {
+		if w.Alive() && w.participants > 0 {
+			counts = append(counts, len(slices.DeleteFunc(p.stranded(w), movedBefore)))
+		}
+	}
+	if len(counts) < fewestToShare {
+		return 0
+	}
+	slices.Sort(counts)
+	return counts[(len(counts)-1)/4]
+}
+
 // rescueRooms moves a worker's stranded rooms, if possible to another zone or host.
-func (p *Placer) rescueRooms(from *worker) {
-	for _, r := range p.stranded(from) {
+// They stay if the trouble is one that the other workers share, unless nearly all of this one's people have lost it.
+func (p *Placer) rescueRooms(from *worker, usuallyStranded func() int) {
+	rooms := p.stranded(from)
+	if len(rooms) == 0 {
+		return
+	}
+	if shared := p.Health.Jammed() || len(rooms) <= strandedFactor*usuallyStranded(); shared && from.WhyAvoided() != WhyUnreachable {
+		return
+	}
+	for _, r := range rooms {
 		if !p.rescues.idle(p.now.Add(rescueBurst)) {
 			return
 		}
@@ -113,12 +143,25 @@ func (p *Placer) rescueRooms(from *worker) {
 			r.rescuedAt, r.rescueWait = p.now, max(r.rescueWait, stuckRetry)
 			continue
 		}
-		if p.now.Sub(r.rescuedAt) > 2*maxRescueWait {
+		if p.now.Sub(r.rescuedAt) > rescueMemory {
 			r.rescueWait = 0
 		}
 		r.avoids, r.rescuedAt, r.rescueWait = from, p.now, min(max(rescueBackoff*r.rescueWait, firstRescueWait), maxRescueWait)
 		p.rescues.spend(p.now, signallingTime(r)/time.Duration(rescuePace*from.shards()))
 		p.move(r, to, logpb.Claim_CAUSE_DRAINED, WhyUnreachable)
+	}
+}
+
+// sendBack returns the rooms that a worker has taken from one which only showed a jam first. If all links are full alike, that one's is the only relief.
+func (p *Placer) sendBack(from *worker) {
+	cameInVain := func(r *room) bool {
+		cleared := r.impairedOn != nil && r.impairedOn.ClearedSince(r.impairedAt)
+		return cleared && r.next == nil && p.now.Sub(r.impairedAt) < health.MostAvoidance
+	}
+	for _, r := range p.settled(from, settleTime, cameInVain) {
+		if p.accepts(r.impairedOn, r) && !r.impairedOn.overloadedBy(r) {
+			p.bind(r, r.impairedOn, WhyBalance)
+		}
 	}
 }
 

@@ -194,6 +194,36 @@ func TestStandbysThatDrainTogetherAreReplacedOneAtATime(t *testing.T) {
 	}
 }
 
+// People behind that gateway who read no routes in their media know only the second, and need it if the first is lost with the owner.
+func TestTheSecondStandbyIsKeptWhileASilentGatewaysPeopleKnowNoOther(t *testing.T) {
+	f := newFleet(t, 5)
+	f.populate(1, 10)
+	first, second := f.standbys["room-0"].member, f.seconds["room-0"].member
+	f.GatewaySilentSince(f.time)
+	first.stopping, second.stopping = true, true
+	f.run(3 * standbyLead)
+	if kept := f.seconds["room-0"].member; kept != first && kept != second {
+		t.Error("both standbys were replaced")
+	}
+	f.GatewaySilentSince(time.Time{})
+	f.until(func() bool { return !f.seconds["room-0"].stopping })
+}
+
+// A crash can give a room to a worker that an operator has just been told is empty. It passes the room on, but may be about to be switched off.
+func TestADrainedWorkerStandsByForNoRoomASecondAfterItIsEmpty(t *testing.T) {
+	f := laidOut(t, 12, 1, 4)
+	f.populate(2400, 10)
+	drained := f.members[0]
+	f.Drain(drained.id(), true)
+	f.emptied(drained)
+	f.run(time.Second)
+	for name := range f.owners {
+		if f.standbys[name].member == drained || f.seconds[name].member == drained {
+			t.Fatalf("it still stands by for %s", name)
+		}
+	}
+}
+
 // Bug 4610. Workers and clients of the last release keep no pair to a second standby, and learn of a new first in their media.
 func TestATakeoverGoesToANewFirstStandbyThoughAGatewayIsSilent(t *testing.T) {
 	f := laidOut(t, 6, 1, 2)

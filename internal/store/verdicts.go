@@ -61,7 +61,7 @@ func recordPlan(r *lead.Report, commit, send time.Duration) {
 		slog.Error("a room keeps killing its owners, and now runs alone", "room", room)
 	}
 	for _, full := range r.Filled {
-		slog.Warn("a worker refuses joins", "worker", full.Worker.GetName(), "load", float32(full.Load), "fleet_load", float32(full.FleetLoad))
+		slog.Warn("a worker refuses joins", "worker", full.Worker.GetName(), "load", float32(full.Load), "fleet_load", float32(full.FleetLoad), "jammed", full.Jammed)
 	}
 	for _, stall := range r.Stalled {
 		slog.Warn("a drain is waiting", "worker", stall.Worker.GetName(), "because", stall.Why)

@@ -164,7 +164,7 @@ func (h *heart) firstAvailable(shard int) bool {
 func (w *Worker) NextHeartbeat() (beat *clusterpb.Heartbeat, drained bool) {
 	h, now := &w.heart, w.Now()
 	beat = &clusterpb.Heartbeat{Stopping: w.Stopping.Load(), Rooms: uint32(w.Rooms()), Capacity: h.capacity, HeavyCapacity: h.heavyCapacity}
-	beat.Impaired, beat.Suffering = w.Plane.Impaired(), w.Plane.Suffering()
+	beat.Impaired, beat.Suffering, beat.Choked = w.Plane.Impaired(), w.Plane.Suffering(), w.Plane.Choked()
 	if at := time.Duration(h.killedAt.Load()); at != 0 {
 		beat.StopWithinMs = uint32(max((at - now).Milliseconds(), 1))
 	}

@@ -47,7 +47,9 @@ type Heartbeat struct {
 	Observers uint32 `protobuf:"varint,10,opt,name=observers,proto3" json:"observers,omitempty"`
 	// Most of its clients have lately suffered loss or queues together, so its own link is the likely cause.
 	Impaired bool `protobuf:"varint,11,opt,name=impaired,proto3" json:"impaired,omitempty"`
-	// Most of its clients have lately suffered, though perhaps too few or too briefly for `impaired`.
+	// That has lately gone on for seconds without a break.
+	Choked bool `protobuf:"varint,980,opt,name=choked,proto3" json:"choked,omitempty"`
+	// A quarter of its clients have lately suffered, though perhaps too few or too briefly for `impaired`.
 	// If many workers say so, the cause is none of theirs.
 	Suffering bool `protobuf:"varint,22,opt,name=suffering,proto3" json:"suffering,omitempty"`
 	// The next heartbeat on this link comes within this time. If it is 0, that is 200 ms with observers.
@@ -174,6 +176,13 @@ func (x *Heartbeat) GetObservers() uint32 {
 func (x *Heartbeat) GetImpaired() bool {
 	if x != nil {
 		return x.Impaired
+	}
+	return false
+}
+
+func (x *Heartbeat) GetChoked() bool {
+	if x != nil {
+		return x.Choked
 	}
 	return false
 }
@@ -909,7 +918,7 @@ var File_clusterpb_liveness_proto protoreflect.FileDescriptor
 
 const file_clusterpb_liveness_proto_rawDesc = "" +
 	"\n" +
-	"\x18clusterpb/liveness.proto\x12\x0flantern.cluster\"\xc1\x05\n" +
+	"\x18clusterpb/liveness.proto\x12\x0flantern.cluster\"\xda\x05\n" +
 	"\tHeartbeat\x12\x1a\n" +
 	"\bstopping\x18\x01 \x01(\bR\bstopping\x12%\n" +
 	"\x0estop_within_ms\x18\xbc\x05 \x01(\rR\fstopWithinMs\x12\"\n" +
@@ -922,7 +931,8 @@ const file_clusterpb_liveness_proto_rawDesc = "" +
 	"largeRooms\x12\x1c\n" +
 	"\tobservers\x18\n" +
 	" \x01(\rR\tobservers\x12\x1a\n" +
-	"\bimpaired\x18\v \x01(\bR\bimpaired\x12\x1c\n" +
+	"\bimpaired\x18\v \x01(\bR\bimpaired\x12\x17\n" +
+	"\x06choked\x18\xd4\a \x01(\bR\x06choked\x12\x1c\n" +
 	"\tsuffering\x18\x16 \x01(\bR\tsuffering\x12\x17\n" +
 	"\anext_ms\x18\f \x01(\rR\x06nextMs\x12\x1d\n" +
 	"\n" +

@@ -12,8 +12,10 @@ const (
 	minImpairedPeople, minImpairedRooms = 10, 2
 	// That must outlast the queues that a takeover's keyframes leave on everybody's own link.
 	impairmentTimeout = 500 * time.Millisecond
-	// Fewer people, for less time, are enough to show that another worker's trouble is shared.
-	minSufferingPeople, sufferingTimeout = 3, impairmentTimeout / 2
+	// Fewer people, one in sufferingShare, for less time, are enough to show that another worker's trouble is shared.
+	minSufferingPeople, sufferingShare, sufferingTimeout = 3, 4, impairmentTimeout / 2
+	// A worker is choked once its impairment has lasted for longer than one burst is remembered of each client.
+	chokeTimeout = 2500 * time.Millisecond
 	// It counts as impaired for this long afterwards, as video that has been cut back suffers no more.
 	impairmentMemory = 10 * time.Second
 	// Only a try shows whether a full link has room again, and one that fails costs everybody. So the wait doubles, up to this.
@@ -25,9 +27,9 @@ type tally struct{ people, measured, rooms, measuredRooms int32 }
 
 // impairment is how the worker's clients fare. Any goroutine may read its instants.
 type impairment struct {
-	// The link counts as impaired until the first, and is known to be full until the second.
-	until, fullUntil instant
-	// Most clients count as suffering until sufferingUntil. They have since sufferingSince, unless that is 0.
+	// The link counts as impaired until the first, as choked until the second, and is known to be full until the third.
+	until, chokedUntil, fullUntil instant
+	// Many clients count as suffering until sufferingUntil. They have since sufferingSince, unless that is 0.
 	sufferingUntil instant
 	sufferingSince time.Duration
 	// queueDrops reads the machine's count of sends that found a queue full, and dropped is its last reading.
@@ -104,12 +106,15 @@ func (i *impairment) judge(all tally, now time.Duration) {
 		i.since = now
 	case now-i.since >= impairmentTimeout:
 		i.until.set(now + impairmentMemory)
+		if now-i.since >= chokeTimeout {
+			i.chokedUntil.set(now + impairmentMemory)
+		}
 	}
 }
 
 func (i *impairment) noteSuffering(all tally, now time.Duration) {
 	switch {
-	case all.people < minSufferingPeople || 2*all.people < all.measured:
+	case all.people < minSufferingPeople || sufferingShare*all.people < all.measured:
 		i.sufferingSince = 0
 	case i.sufferingSince == 0:
 		i.sufferingSince = now
@@ -118,12 +123,15 @@ func (i *impairment) noteSuffering(all tally, now time.Duration) {
 	}
 }
 
-// Suffering reports that most of the worker's clients have lately suffered. It begins before
+// Suffering reports that a quarter of the worker's clients have lately suffered. It begins before
 // Impaired does, and ends after it. Any goroutine may call it.
 func (p *Plane) Suffering() bool { return p.now() < p.impairment.sufferingUntil.get() }
 
 // Impaired reports that the worker's clients have lately suffered together, so that
 // its own link is the likely cause. Any goroutine may call it.
 func (p *Plane) Impaired() bool { return p.impaired(p.now()) }
+
+// Choked reports that the worker has lately been impaired for seconds on end. Any goroutine may call it.
+func (p *Plane) Choked() bool { return p.now() < p.impairment.chokedUntil.get() }
 
 func (p *Plane) impaired(now time.Duration) bool { return now < p.impairment.until.get() }

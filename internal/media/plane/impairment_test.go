@@ -109,3 +109,27 @@ func TestALinkThatStaysTooSmallIsTriedEverMoreSeldom(t *testing.T) {
 		t.Errorf("it was tried at %d s, want %d", tries, want)
 	}
 }
+
+// Bug 4760.
+func TestAWorkerSaysEarlyThatItsClientsSufferAndLateThatItIsChoked(t *testing.T) {
+	for name, c := range map[string]struct {
+		people            int32
+		lasts             time.Duration
+		suffering, choked bool
+	}{
+		"a few":               {10, time.Minute, false, false},
+		"a third":             {33, time.Second, true, false},
+		"most, after a burst": {60, 2200 * time.Millisecond, true, false},
+		"most, for seconds":   {60, 3 * time.Second, true, true},
+	} {
+		all := tally{people: c.people, measured: 100, rooms: c.people / 5, measuredRooms: 20}
+		i, now := new(impairment), time.Hour
+		for end := now + c.lasts; now < end; now += surveyInterval {
+			i.judge(all, now)
+			i.noteSuffering(all, now)
+		}
+		if suffering, choked := now < i.sufferingUntil.get(), now < i.chokedUntil.get(); suffering != c.suffering || choked != c.choked {
+			t.Errorf("%s: suffering is %v, and choked %v", name, suffering, choked)
+		}
+	}
+}
