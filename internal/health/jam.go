@@ -43,7 +43,8 @@ func (w *Worker) followsAnotherLink() bool {
 
 // noticeJam also takes back the findings against the workers that showed a jam first. The fleet needs their links.
 func (m *Monitor) noticeJam() {
-	if m.jammed = m.sufferingIsShared(); !m.jammed {
+	m.jammed = m.sufferingIsShared()
+	if !m.jammed {
 		return
 	}
 	for _, w := range m.workers {

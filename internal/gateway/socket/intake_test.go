@@ -49,7 +49,8 @@ func TestHalfSentMessagesStayWithinOneBudgetAndAllArriveInTheEnd(t *testing.T) {
 				t.Errorf("%s: one room's sockets keep %d bytes, want %d at most", name, kept, most)
 			}
 			neighbour := largeSender(budget, "another")
-			if neighbour.feed(whole, len(whole)); len(neighbour.heard) != 1 {
+			neighbour.feed(whole, len(whole))
+			if len(neighbour.heard) != 1 {
 				t.Errorf("%s: another room's message waits", name)
 			}
 
@@ -57,7 +58,8 @@ func TestHalfSentMessagesStayWithinOneBudgetAndAllArriveInTheEnd(t *testing.T) {
 				w.input = whole[len(whole)-1-len(w.input):]
 				time.Sleep(intakePause)
 				w.woken.Store(true)
-				if w.settle(); !slices.Equal(w.heard, []string{text[:8]}) || w.keeps() > 0 {
+				w.settle()
+				if !slices.Equal(w.heard, []string{text[:8]}) || w.keeps() > 0 {
 					t.Fatalf("%s: heard %q, and %d bytes are kept", name, w.heard, w.keeps())
 				}
 			}

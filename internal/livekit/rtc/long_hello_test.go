@@ -74,7 +74,8 @@ func TestALargeHelloIsRefusedWhileItsRoomHasItsShareOfTheGatewaysMemory(t *testi
 		query := url.Values{"access_token": {signed}, "join_request": {base64.URLEncoding.EncodeToString(packed)}}
 		request, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/rtc?"+query.Encode(), nil), httptest.NewRecorder()
 		request.Header.Set("Sec-WebSocket-Key", "dGhlIHNhbXBsZSBub25jZQ==")
-		if mux.ServeHTTP(response, request); !strings.Contains(response.Body.String(), c.want) {
+		mux.ServeHTTP(response, request)
+		if !strings.Contains(response.Body.String(), c.want) {
 			t.Errorf("a hello of %d bytes for %s got %q, want %q", len(encoded), c.room, response.Body, c.want)
 		}
 	}
