@@ -28,7 +28,9 @@ func (w *wire) keeps() int { return len(w.socket.input.unparsed) + len(w.socket.
 // sampler keeps only the start of a large message, so that a test of many needs little memory.
 type sampler struct{ *wire }
 
-func (s sampler) Receive(message []byte) time.Duration { return s.wire.Receive(message[:min(len(message), 8)]) }
+func (s sampler) Receive(message []byte) time.Duration {
+	return s.wire.Receive(message[:min(len(message), 8)])
+}
 
 func TestHalfSentMessagesStayWithinOneBudgetAndAllArriveInTheEnd(t *testing.T) {
 	text := strings.Repeat("x", largeMessage)
