@@ -140,18 +140,71 @@ func TestALockThatIsSavedBetweenMeetingsOutlastsAnOwnerThatIsLostWithTheDisks(t 
 	})
 }
 
+// missRollCall has the room's standby die, and its owner lose the store for so long that the room goes on from old disks.
+func (d *desk) missRollCall(outFor time.Duration, strike func()) {
+	late, standby := d.owner(), d.standby()
+	d.inTheOutage(func() { late.Isolate(outFor); standby.Kill() })
+	strike()
+	d.w.Run(5 * time.Second)
+}
+
 func TestALockOutlastsAnOwnerThatHasNoStandbyAndMissesTheRollCall(t *testing.T) {
+	for _, disaster := range []string{"a restore", "a declared restore"} {
+		t.Run(disaster, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				d.w.Store.callsRoll = true
+				d.arrive(d.asking("host"))
+				d.w.Run(standbyLag)
+				strike := disasters[disaster](d)
+				heckler := d.lockOut()
+				d.missRollCall(4*time.Second, strike)
+				d.expectLockedOut(t, heckler)
+			})
+		})
+	}
+}
+
+func TestALateOwnerUndoesNothingThatWasDecidedSince(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.w.Store.callsRoll = true
+		d.arrive(d.asking("host"))
+		d.about("heckler", `leave {}`)
+		d.w.Run(standbyLag)
+		restore := d.backUpDisks()
+		d.lockOut()
+		d.missRollCall(20*time.Second, restore)
+		d.admin(`policy {locked: false}`)
+		d.admin(`readmit {identity: "heckler"}`)
+		d.w.Run(25 * time.Second)
+		expect(t, "the meeting is locked", d.state().Policy().GetLocked(), false)
+		expect(t, "somebody is removed", d.state().HasRemovals(), false)
+	})
+}
+
+func TestALateOwnerPassesOnNothingThatHadYetToCommit(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.w.Store.callsRoll = true
+		admission := d.admission("host")
+		admission.Grants.Moderate = true
+		host := d.join(admission)
+		d.w.Run(standbyLag)
+		restore := d.backUpDisks()
+		d.w.after(10*ms, nil, func() { host.submit(changeOf(`policy {locked: true}`)) })
+		d.missRollCall(4*time.Second, restore)
+		expect(t, "the meeting is locked", d.state().Policy().GetLocked(), false)
+	})
+}
+
+// Nothing that runs knows of the lock, until its owner is back.
+func TestNoStrangerGetsInBeforeALateOwnerIsHeard(t *testing.T) {
 	knownbug.Expect(t, "a stranger gets in")
 	atDesk(t, func(d *desk) {
 		d.w.Store.callsRoll = true
 		d.arrive(d.asking("host"))
 		d.w.Run(standbyLag)
-		restore, late := d.backUpDisks(), d.owner()
-		standby := d.standby()
+		restore := d.backUpDisks()
 		d.admin(`policy {locked: true}`)
-		d.inTheOutage(func() { late.Isolate(4 * time.Second); standby.Kill() })
-		restore()
-		d.w.Run(5 * time.Second)
+		d.missRollCall(time.Minute, restore)
 		expect(t, "a stranger gets in", d.arrive(d.asking("stranger")).attached != nil, false)
 	})
 }

@@ -86,4 +86,6 @@ const (
 	DoubtedSessions = 7
 	// Recounts adds to a bill what passed while its session's end waited to commit.
 	Recounts = 7
+	// LateDoors has an owner that has missed a roll call pass its lock and removals on.
+	LateDoors = 7
 )

@@ -25,9 +25,19 @@ A copy was up to 5.5 s old, so our first fix still lost a fresh lock. An owner n
 
 **Cost.** One more message for each change of policy and each removal, within the standbys' budget. Nothing stored changes. A standby of the last release answers that it has nothing.
 
-**Left.** A room may have no standby, or lose that too. A late owner then still has the lock, and is only revoked: `TestALockOutlastsAnOwnerThatHasNoStandbyAndMissesTheRollCall` is expected to fail.
-It could pass its lock and removals to the next owner as a restore does, by their dates. That needs a path from a revoked owner through a gateway, and strangers would get in until then. We have not built it.
-
 `TestRandomSchedulesOfRollCalls` expected a room whose owner died to go back to the disks. Now it kills the standby too in half of those restores and expects the same. In the other half it lets the standby catch up, and expects that nothing is lost.
 
 A model that reviewed the design noted that a standby which was cut off just before its room's deletion can bring the room back, as a zombie can. We could ignore a copy whose owner has answered without the room. But that owner may instead have been replaced, and a meeting that comes back locked does less harm than one that goes on open.
+
+## When the owner is late, and has no standby
+
+Such an owner still had the lock, and was only revoked.
+
+**Fix.** An owner that a claim of a later generation stops leaves its *door*: the meeting's lock, waiting room and removals, as far as they had committed. Its worker sends that to the store ten times, once it can, and the leader passes it to the room's owner.
+That takes it as it would a backup's, by the dates and only to keep people out. Somebody who has come back with a barred token is put out again.
+
+**Tests.** `TestALockOutlastsAnOwnerThatHasNoStandbyAndMissesTheRollCall` has lost its mark, and now plays a removal and a new era too. `TestALateOwnerUndoesNothingThatWasDecidedSince` and `TestALateOwnerPassesOnNothingThatHadYetToCommit` hold its guards.
+
+**Cost.** Ten small messages for each closed meeting whose owner is replaced alive after most nodes have restarted. It needs version 7.
+
+**Left.** Until that worker is heard, nothing that runs knows of the lock, and strangers get in. `TestNoStrangerGetsInBeforeALateOwnerIsHeard` is marked. If it is dead too, or no log has the meeting any longer, the lock is gone. A saved lock comes back only for the running meeting.

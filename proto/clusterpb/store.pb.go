@@ -11,6 +11,7 @@ package clusterpb
 
 import (
 	logpb "github.com/lanternwork/lantern/proto/logpb"
+	signalpb "github.com/lanternwork/lantern/proto/signalpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -78,7 +79,7 @@ func (x Release_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Release_Reason.Descriptor instead.
 func (Release_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{29, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type RestoreRooms_Outcome int32
@@ -145,7 +146,7 @@ func (x RestoreRooms_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestoreRooms_Outcome.Descriptor instead.
 func (RestoreRooms_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{35, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{36, 0}
 }
 
 type Reply_Failure int32
@@ -218,7 +219,7 @@ func (x Reply_Failure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Failure.Descriptor instead.
 func (Reply_Failure) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{43, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{44, 0}
 }
 
 type ToStore struct {
@@ -261,6 +262,7 @@ type ToStore struct {
 	//	*ToStore_Vacancy
 	//	*ToStore_AgentVacancy
 	//	*ToStore_Remains
+	//	*ToStore_Door
 	//	*ToStore_Locate
 	//	*ToStore_Read
 	//	*ToStore_Inspect
@@ -522,6 +524,15 @@ func (x *ToStore) GetRemains() *Remains {
 	return nil
 }
 
+func (x *ToStore) GetDoor() *Door {
+	if x != nil {
+		if x, ok := x.Kind.(*ToStore_Door); ok {
+			return x.Door
+		}
+	}
+	return nil
+}
+
 func (x *ToStore) GetLocate() *Locate {
 	if x != nil {
 		if x, ok := x.Kind.(*ToStore_Locate); ok {
@@ -690,6 +701,10 @@ type ToStore_Remains struct {
 	Remains *Remains `protobuf:"bytes,200,opt,name=remains,proto3,oneof"`
 }
 
+type ToStore_Door struct {
+	Door *Door `protobuf:"bytes,1017,opt,name=door,proto3,oneof"`
+}
+
 type ToStore_Locate struct {
 	// Calls, to the leader.
 	Locate *Locate `protobuf:"bytes,9,opt,name=locate,proto3,oneof"`
@@ -765,6 +780,8 @@ func (*ToStore_Vacancy) isToStore_Kind() {}
 func (*ToStore_AgentVacancy) isToStore_Kind() {}
 
 func (*ToStore_Remains) isToStore_Kind() {}
+
+func (*ToStore_Door) isToStore_Kind() {}
 
 func (*ToStore_Locate) isToStore_Kind() {}
 
@@ -885,6 +902,7 @@ type FromStore struct {
 	//	*FromStore_ShardList
 	//	*FromStore_Recall
 	//	*FromStore_AheadUs
+	//	*FromStore_Door
 	Kind isFromStore_Kind `protobuf_oneof:"kind"`
 	// With a keepalive.
 	Node *NodeState `protobuf:"bytes,11,opt,name=node,proto3" json:"node,omitempty"`
@@ -1111,6 +1129,15 @@ func (x *FromStore) GetAheadUs() int64 {
 	return 0
 }
 
+func (x *FromStore) GetDoor() *Door {
+	if x != nil {
+		if x, ok := x.Kind.(*FromStore_Door); ok {
+			return x.Door
+		}
+	}
+	return nil
+}
+
 func (x *FromStore) GetNode() *NodeState {
 	if x != nil {
 		return x.Node
@@ -1214,6 +1241,11 @@ type FromStore_AheadUs struct {
 	AheadUs int64 `protobuf:"varint,1020,opt,name=ahead_us,json=aheadUs,proto3,oneof"`
 }
 
+type FromStore_Door struct {
+	// To the room's owner.
+	Door *Door `protobuf:"bytes,1017,opt,name=door,proto3,oneof"`
+}
+
 func (*FromStore_LeaderHeartbeat) isFromStore_Kind() {}
 
 func (*FromStore_Assign) isFromStore_Kind() {}
@@ -1253,6 +1285,8 @@ func (*FromStore_ShardList) isFromStore_Kind() {}
 func (*FromStore_Recall) isFromStore_Kind() {}
 
 func (*FromStore_AheadUs) isFromStore_Kind() {}
+
+func (*FromStore_Door) isFromStore_Kind() {}
 
 // Standing is what a shard's leader makes of a worker or a gateway. It follows a Sync and each change, and holds until the next.
 type Standing struct {
@@ -2349,6 +2383,84 @@ func (x *Remains) GetSaved() *logpb.Saved {
 	return nil
 }
 
+// Door is what kept people out of a meeting, by the word of an owner that may have missed a roll call. From version 7.
+type Door struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Room      string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
+	MeetingId uint64                 `protobuf:"varint,2,opt,name=meeting_id,json=meetingId,proto3" json:"meeting_id,omitempty"`
+	// These two are unset if the meeting was open.
+	Policy        *signalpb.Policy `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
+	PolicyUs      int64            `protobuf:"varint,4,opt,name=policy_us,json=policyUs,proto3" json:"policy_us,omitempty"`
+	Removals      []*logpb.Removal `protobuf:"bytes,5,rep,name=removals,proto3" json:"removals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Door) Reset() {
+	*x = Door{}
+	mi := &file_clusterpb_store_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Door) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Door) ProtoMessage() {}
+
+func (x *Door) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Door.ProtoReflect.Descriptor instead.
+func (*Door) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Door) GetRoom() string {
+	if x != nil {
+		return x.Room
+	}
+	return ""
+}
+
+func (x *Door) GetMeetingId() uint64 {
+	if x != nil {
+		return x.MeetingId
+	}
+	return 0
+}
+
+func (x *Door) GetPolicy() *signalpb.Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *Door) GetPolicyUs() int64 {
+	if x != nil {
+		return x.PolicyUs
+	}
+	return 0
+}
+
+func (x *Door) GetRemovals() []*logpb.Removal {
+	if x != nil {
+		return x.Removals
+	}
+	return nil
+}
+
 // Assign tells a worker to run a room, under log.claim.
 type Assign struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2378,7 +2490,7 @@ type Assign struct {
 
 func (x *Assign) Reset() {
 	*x = Assign{}
-	mi := &file_clusterpb_store_proto_msgTypes[15]
+	mi := &file_clusterpb_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2502,7 @@ func (x *Assign) String() string {
 func (*Assign) ProtoMessage() {}
 
 func (x *Assign) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[15]
+	mi := &file_clusterpb_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2515,7 @@ func (x *Assign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assign.ProtoReflect.Descriptor instead.
 func (*Assign) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Assign) GetLog() *logpb.Log {
@@ -2493,7 +2605,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_clusterpb_store_proto_msgTypes[16]
+	mi := &file_clusterpb_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2617,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[16]
+	mi := &file_clusterpb_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2630,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Prepare) GetLog() *logpb.Log {
@@ -2585,7 +2697,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_clusterpb_store_proto_msgTypes[17]
+	mi := &file_clusterpb_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2709,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[17]
+	mi := &file_clusterpb_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2722,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Kept) GetFirst() uint64 {
@@ -2657,7 +2769,7 @@ type Standbys struct {
 
 func (x *Standbys) Reset() {
 	*x = Standbys{}
-	mi := &file_clusterpb_store_proto_msgTypes[18]
+	mi := &file_clusterpb_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2781,7 @@ func (x *Standbys) String() string {
 func (*Standbys) ProtoMessage() {}
 
 func (x *Standbys) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[18]
+	mi := &file_clusterpb_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2794,7 @@ func (x *Standbys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standbys.ProtoReflect.Descriptor instead.
 func (*Standbys) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Standbys) GetRooms() []*Standby {
@@ -2719,7 +2831,7 @@ type Standby struct {
 
 func (x *Standby) Reset() {
 	*x = Standby{}
-	mi := &file_clusterpb_store_proto_msgTypes[19]
+	mi := &file_clusterpb_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2731,7 +2843,7 @@ func (x *Standby) String() string {
 func (*Standby) ProtoMessage() {}
 
 func (x *Standby) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[19]
+	mi := &file_clusterpb_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2744,7 +2856,7 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standby.ProtoReflect.Descriptor instead.
 func (*Standby) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Standby) GetRoom() string {
@@ -2801,7 +2913,7 @@ type Reload struct {
 
 func (x *Reload) Reset() {
 	*x = Reload{}
-	mi := &file_clusterpb_store_proto_msgTypes[20]
+	mi := &file_clusterpb_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +2925,7 @@ func (x *Reload) String() string {
 func (*Reload) ProtoMessage() {}
 
 func (x *Reload) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[20]
+	mi := &file_clusterpb_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +2938,7 @@ func (x *Reload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reload.ProtoReflect.Descriptor instead.
 func (*Reload) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Reload) GetRoom() string {
@@ -2856,7 +2968,7 @@ type ReadHistory struct {
 
 func (x *ReadHistory) Reset() {
 	*x = ReadHistory{}
-	mi := &file_clusterpb_store_proto_msgTypes[21]
+	mi := &file_clusterpb_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +2980,7 @@ func (x *ReadHistory) String() string {
 func (*ReadHistory) ProtoMessage() {}
 
 func (x *ReadHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[21]
+	mi := &file_clusterpb_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +2993,7 @@ func (x *ReadHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHistory.ProtoReflect.Descriptor instead.
 func (*ReadHistory) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadHistory) GetRoom() string {
@@ -2922,7 +3034,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_clusterpb_store_proto_msgTypes[22]
+	mi := &file_clusterpb_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3046,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[22]
+	mi := &file_clusterpb_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3059,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *History) GetRoom() string {
@@ -2998,7 +3110,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_clusterpb_store_proto_msgTypes[23]
+	mi := &file_clusterpb_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3122,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[23]
+	mi := &file_clusterpb_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3135,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Prepared) GetRoom() string {
@@ -3065,7 +3177,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_clusterpb_store_proto_msgTypes[24]
+	mi := &file_clusterpb_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3077,7 +3189,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[24]
+	mi := &file_clusterpb_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3090,7 +3202,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Revoke) GetRoom() string {
@@ -3158,7 +3270,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_clusterpb_store_proto_msgTypes[25]
+	mi := &file_clusterpb_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3170,7 +3282,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[25]
+	mi := &file_clusterpb_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3183,7 +3295,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{25}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Append) GetRoom() string {
@@ -3279,7 +3391,7 @@ type Acks struct {
 
 func (x *Acks) Reset() {
 	*x = Acks{}
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3291,7 +3403,7 @@ func (x *Acks) String() string {
 func (*Acks) ProtoMessage() {}
 
 func (x *Acks) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3304,7 +3416,7 @@ func (x *Acks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acks.ProtoReflect.Descriptor instead.
 func (*Acks) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Acks) GetAcks() []*Ack {
@@ -3326,7 +3438,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_clusterpb_store_proto_msgTypes[27]
+	mi := &file_clusterpb_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3338,7 +3450,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[27]
+	mi := &file_clusterpb_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3351,7 +3463,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{27}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Ack) GetRoom() string {
@@ -3390,7 +3502,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_clusterpb_store_proto_msgTypes[28]
+	mi := &file_clusterpb_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3402,7 +3514,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[28]
+	mi := &file_clusterpb_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3415,7 +3527,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{28}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Snapshot) GetRoom() string {
@@ -3467,7 +3579,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_clusterpb_store_proto_msgTypes[29]
+	mi := &file_clusterpb_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3479,7 +3591,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[29]
+	mi := &file_clusterpb_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3492,7 +3604,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{29}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Release) GetRoom() string {
@@ -3552,7 +3664,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_clusterpb_store_proto_msgTypes[30]
+	mi := &file_clusterpb_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3564,7 +3676,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[30]
+	mi := &file_clusterpb_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3577,7 +3689,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{30}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Directory) GetWorkers() []*logpb.Worker {
@@ -3670,7 +3782,7 @@ type Ownership struct {
 
 func (x *Ownership) Reset() {
 	*x = Ownership{}
-	mi := &file_clusterpb_store_proto_msgTypes[31]
+	mi := &file_clusterpb_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3682,7 +3794,7 @@ func (x *Ownership) String() string {
 func (*Ownership) ProtoMessage() {}
 
 func (x *Ownership) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[31]
+	mi := &file_clusterpb_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3695,7 +3807,7 @@ func (x *Ownership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ownership.ProtoReflect.Descriptor instead.
 func (*Ownership) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{31}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Ownership) GetRoom() string {
@@ -3749,7 +3861,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_clusterpb_store_proto_msgTypes[32]
+	mi := &file_clusterpb_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3761,7 +3873,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[32]
+	mi := &file_clusterpb_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3774,7 +3886,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{32}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Locate) GetRoom() string {
@@ -3862,7 +3974,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_clusterpb_store_proto_msgTypes[33]
+	mi := &file_clusterpb_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3874,7 +3986,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[33]
+	mi := &file_clusterpb_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3887,7 +3999,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{33}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Read) GetRoom() string {
@@ -3940,7 +4052,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_clusterpb_store_proto_msgTypes[34]
+	mi := &file_clusterpb_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3952,7 +4064,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[34]
+	mi := &file_clusterpb_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3965,7 +4077,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{34}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Inspect) GetWithRooms() bool {
@@ -4032,7 +4144,7 @@ type RestoreRooms struct {
 
 func (x *RestoreRooms) Reset() {
 	*x = RestoreRooms{}
-	mi := &file_clusterpb_store_proto_msgTypes[35]
+	mi := &file_clusterpb_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4044,7 +4156,7 @@ func (x *RestoreRooms) String() string {
 func (*RestoreRooms) ProtoMessage() {}
 
 func (x *RestoreRooms) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[35]
+	mi := &file_clusterpb_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4057,7 +4169,7 @@ func (x *RestoreRooms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRooms.ProtoReflect.Descriptor instead.
 func (*RestoreRooms) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{35}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RestoreRooms) GetRooms() []*SavedRoom {
@@ -4110,7 +4222,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_clusterpb_store_proto_msgTypes[36]
+	mi := &file_clusterpb_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4122,7 +4234,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[36]
+	mi := &file_clusterpb_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4135,7 +4247,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{36}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Drain) GetWorker() uint64 {
@@ -4174,7 +4286,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_clusterpb_store_proto_msgTypes[37]
+	mi := &file_clusterpb_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4186,7 +4298,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[37]
+	mi := &file_clusterpb_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4199,7 +4311,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{37}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{38}
 }
 
 // FinishUpgrade commits the shard to its leader's version, unless an older server still runs.
@@ -4211,7 +4323,7 @@ type FinishUpgrade struct {
 
 func (x *FinishUpgrade) Reset() {
 	*x = FinishUpgrade{}
-	mi := &file_clusterpb_store_proto_msgTypes[38]
+	mi := &file_clusterpb_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4223,7 +4335,7 @@ func (x *FinishUpgrade) String() string {
 func (*FinishUpgrade) ProtoMessage() {}
 
 func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[38]
+	mi := &file_clusterpb_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4236,7 +4348,7 @@ func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
 func (*FinishUpgrade) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{38}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{39}
 }
 
 // SealShard has a shard make no rooms while the list of shards is being changed. It is refused unless the shard has none.
@@ -4253,7 +4365,7 @@ type SealShard struct {
 
 func (x *SealShard) Reset() {
 	*x = SealShard{}
-	mi := &file_clusterpb_store_proto_msgTypes[39]
+	mi := &file_clusterpb_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4265,7 +4377,7 @@ func (x *SealShard) String() string {
 func (*SealShard) ProtoMessage() {}
 
 func (x *SealShard) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[39]
+	mi := &file_clusterpb_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4278,7 +4390,7 @@ func (x *SealShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealShard.ProtoReflect.Descriptor instead.
 func (*SealShard) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{39}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SealShard) GetSeal() uint64 {
@@ -4308,7 +4420,7 @@ type StartList struct {
 
 func (x *StartList) Reset() {
 	*x = StartList{}
-	mi := &file_clusterpb_store_proto_msgTypes[40]
+	mi := &file_clusterpb_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4320,7 +4432,7 @@ func (x *StartList) String() string {
 func (*StartList) ProtoMessage() {}
 
 func (x *StartList) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[40]
+	mi := &file_clusterpb_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4333,7 +4445,7 @@ func (x *StartList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartList.ProtoReflect.Descriptor instead.
 func (*StartList) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{40}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StartList) GetList() *logpb.ShardList {
@@ -4365,7 +4477,7 @@ type Clearance struct {
 
 func (x *Clearance) Reset() {
 	*x = Clearance{}
-	mi := &file_clusterpb_store_proto_msgTypes[41]
+	mi := &file_clusterpb_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4377,7 +4489,7 @@ func (x *Clearance) String() string {
 func (*Clearance) ProtoMessage() {}
 
 func (x *Clearance) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[41]
+	mi := &file_clusterpb_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4390,7 +4502,7 @@ func (x *Clearance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clearance.ProtoReflect.Descriptor instead.
 func (*Clearance) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{41}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Clearance) GetListVersion() uint64 {
@@ -4425,7 +4537,7 @@ type Yield struct {
 
 func (x *Yield) Reset() {
 	*x = Yield{}
-	mi := &file_clusterpb_store_proto_msgTypes[42]
+	mi := &file_clusterpb_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4437,7 +4549,7 @@ func (x *Yield) String() string {
 func (*Yield) ProtoMessage() {}
 
 func (x *Yield) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[42]
+	mi := &file_clusterpb_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4450,7 +4562,7 @@ func (x *Yield) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Yield.ProtoReflect.Descriptor instead.
 func (*Yield) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{42}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Yield) GetRoom() string {
@@ -4495,7 +4607,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_clusterpb_store_proto_msgTypes[43]
+	mi := &file_clusterpb_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4507,7 +4619,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[43]
+	mi := &file_clusterpb_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4520,7 +4632,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{43}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Reply) GetCall() uint64 {
@@ -4633,7 +4745,7 @@ type SavedRoom struct {
 
 func (x *SavedRoom) Reset() {
 	*x = SavedRoom{}
-	mi := &file_clusterpb_store_proto_msgTypes[44]
+	mi := &file_clusterpb_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4645,7 +4757,7 @@ func (x *SavedRoom) String() string {
 func (*SavedRoom) ProtoMessage() {}
 
 func (x *SavedRoom) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[44]
+	mi := &file_clusterpb_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4658,7 +4770,7 @@ func (x *SavedRoom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedRoom.ProtoReflect.Descriptor instead.
 func (*SavedRoom) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{44}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SavedRoom) GetRoom() string {
@@ -4696,7 +4808,7 @@ type ReplyPart struct {
 
 func (x *ReplyPart) Reset() {
 	*x = ReplyPart{}
-	mi := &file_clusterpb_store_proto_msgTypes[45]
+	mi := &file_clusterpb_store_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4708,7 +4820,7 @@ func (x *ReplyPart) String() string {
 func (*ReplyPart) ProtoMessage() {}
 
 func (x *ReplyPart) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[45]
+	mi := &file_clusterpb_store_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4721,7 +4833,7 @@ func (x *ReplyPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyPart.ProtoReflect.Descriptor instead.
 func (*ReplyPart) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{45}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReplyPart) GetCall() uint64 {
@@ -4788,7 +4900,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_clusterpb_store_proto_msgTypes[46]
+	mi := &file_clusterpb_store_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4800,7 +4912,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[46]
+	mi := &file_clusterpb_store_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4813,7 +4925,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{46}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Shard) GetLeader() string {
@@ -4973,7 +5085,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[47]
+	mi := &file_clusterpb_store_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4985,7 +5097,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[47]
+	mi := &file_clusterpb_store_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4998,7 +5110,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{47}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *WorkerStatus) GetHello() *Hello {
@@ -5092,7 +5204,7 @@ type RoomStatus struct {
 
 func (x *RoomStatus) Reset() {
 	*x = RoomStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[48]
+	mi := &file_clusterpb_store_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5104,7 +5216,7 @@ func (x *RoomStatus) String() string {
 func (*RoomStatus) ProtoMessage() {}
 
 func (x *RoomStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[48]
+	mi := &file_clusterpb_store_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5117,7 +5229,7 @@ func (x *RoomStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomStatus.ProtoReflect.Descriptor instead.
 func (*RoomStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{48}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RoomStatus) GetRoom() string {
@@ -5166,7 +5278,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[49]
+	mi := &file_clusterpb_store_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5178,7 +5290,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[49]
+	mi := &file_clusterpb_store_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5191,7 +5303,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{49}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -5219,7 +5331,7 @@ var File_clusterpb_store_proto protoreflect.FileDescriptor
 
 const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x15clusterpb/agent.proto\x1a\x18clusterpb/liveness.proto\x1a\x17clusterpb/restore.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\xe9\x0e\n" +
+	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x15clusterpb/agent.proto\x1a\x18clusterpb/liveness.proto\x1a\x17clusterpb/restore.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\"\x97\x0f\n" +
 	"\aToStore\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x17\n" +
 	"\atime_us\x18\x11 \x01(\x03R\x06timeUs\x12\x10\n" +
@@ -5246,7 +5358,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"loadReport\x12\x1b\n" +
 	"\avacancy\x18\xa0\x01 \x01(\tH\x00R\avacancy\x12E\n" +
 	"\ragent_vacancy\x18\xa1\x01 \x01(\v2\x1d.lantern.cluster.AgentVacancyH\x00R\fagentVacancy\x125\n" +
-	"\aremains\x18\xc8\x01 \x01(\v2\x18.lantern.cluster.RemainsH\x00R\aremains\x121\n" +
+	"\aremains\x18\xc8\x01 \x01(\v2\x18.lantern.cluster.RemainsH\x00R\aremains\x12,\n" +
+	"\x04door\x18\xf9\a \x01(\v2\x15.lantern.cluster.DoorH\x00R\x04door\x121\n" +
 	"\x06locate\x18\t \x01(\v2\x17.lantern.cluster.LocateH\x00R\x06locate\x12+\n" +
 	"\x04read\x18\n" +
 	" \x01(\v2\x15.lantern.cluster.ReadH\x00R\x04read\x124\n" +
@@ -5267,7 +5380,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05route\x18\x02 \x01(\x04R\x05route\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"expires_us\x18\x04 \x01(\x03R\texpiresUs\"\xda\b\n" +
+	"expires_us\x18\x04 \x01(\x03R\texpiresUs\"\x88\t\n" +
 	"\tFromStore\x12M\n" +
 	"\x10leader_heartbeat\x18\x01 \x01(\v2 .lantern.cluster.LeaderHeartbeatH\x00R\x0fleaderHeartbeat\x121\n" +
 	"\x06assign\x18\x02 \x01(\v2\x17.lantern.cluster.AssignH\x00R\x06assign\x121\n" +
@@ -5291,7 +5404,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
 	"shard_list\x18d \x01(\v2\x16.lantern.log.ShardListH\x00R\tshardList\x123\n" +
 	"\x06recall\x18\xc8\x01 \x01(\v2\x18.lantern.cluster.HoldingH\x00R\x06recall\x12\x1c\n" +
-	"\bahead_us\x18\xfc\a \x01(\x03H\x00R\aaheadUs\x12.\n" +
+	"\bahead_us\x18\xfc\a \x01(\x03H\x00R\aaheadUs\x12,\n" +
+	"\x04door\x18\xf9\a \x01(\v2\x15.lantern.cluster.DoorH\x00R\x04door\x12.\n" +
 	"\x04node\x18\v \x01(\v2\x1a.lantern.cluster.NodeStateR\x04node\x12'\n" +
 	"\x0frefuses_process\x18\f \x01(\bR\x0erefusesProcessB\x06\n" +
 	"\x04kindJ\x04\b\x0e\x10\x0f\"\x9a\x03\n" +
@@ -5392,7 +5506,14 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\rR\aversion\x12\x14\n" +
 	"\x05ended\x18\x04 \x01(\bR\x05ended\x12#\n" +
 	"\rexpected_size\x18\x05 \x01(\rR\fexpectedSize\x12(\n" +
-	"\x05saved\x18\x06 \x01(\v2\x12.lantern.log.SavedR\x05saved\"\xb8\x02\n" +
+	"\x05saved\x18\x06 \x01(\v2\x12.lantern.log.SavedR\x05saved\"\xb8\x01\n" +
+	"\x04Door\x12\x12\n" +
+	"\x04room\x18\x01 \x01(\tR\x04room\x12\x1d\n" +
+	"\n" +
+	"meeting_id\x18\x02 \x01(\x04R\tmeetingId\x12.\n" +
+	"\x06policy\x18\x03 \x01(\v2\x16.lantern.signal.PolicyR\x06policy\x12\x1b\n" +
+	"\tpolicy_us\x18\x04 \x01(\x03R\bpolicyUs\x120\n" +
+	"\bremovals\x18\x05 \x03(\v2\x14.lantern.log.RemovalR\bremovals\"\xb8\x02\n" +
 	"\x06Assign\x12\"\n" +
 	"\x03log\x18\x01 \x01(\v2\x10.lantern.log.LogR\x03log\x12\x17\n" +
 	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\x12\x18\n" +
@@ -5666,7 +5787,7 @@ func file_clusterpb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_clusterpb_store_proto_goTypes = []any{
 	(Release_Reason)(0),       // 0: lantern.cluster.Release.Reason
 	(RestoreRooms_Outcome)(0), // 1: lantern.cluster.RestoreRooms.Outcome
@@ -5686,163 +5807,170 @@ var file_clusterpb_store_proto_goTypes = []any{
 	(*Holding)(nil),           // 15: lantern.cluster.Holding
 	(*Synced)(nil),            // 16: lantern.cluster.Synced
 	(*Remains)(nil),           // 17: lantern.cluster.Remains
-	(*Assign)(nil),            // 18: lantern.cluster.Assign
-	(*Prepare)(nil),           // 19: lantern.cluster.Prepare
-	(*Kept)(nil),              // 20: lantern.cluster.Kept
-	(*Standbys)(nil),          // 21: lantern.cluster.Standbys
-	(*Standby)(nil),           // 22: lantern.cluster.Standby
-	(*Reload)(nil),            // 23: lantern.cluster.Reload
-	(*ReadHistory)(nil),       // 24: lantern.cluster.ReadHistory
-	(*History)(nil),           // 25: lantern.cluster.History
-	(*Prepared)(nil),          // 26: lantern.cluster.Prepared
-	(*Revoke)(nil),            // 27: lantern.cluster.Revoke
-	(*Append)(nil),            // 28: lantern.cluster.Append
-	(*Acks)(nil),              // 29: lantern.cluster.Acks
-	(*Ack)(nil),               // 30: lantern.cluster.Ack
-	(*Snapshot)(nil),          // 31: lantern.cluster.Snapshot
-	(*Release)(nil),           // 32: lantern.cluster.Release
-	(*Directory)(nil),         // 33: lantern.cluster.Directory
-	(*Ownership)(nil),         // 34: lantern.cluster.Ownership
-	(*Locate)(nil),            // 35: lantern.cluster.Locate
-	(*Read)(nil),              // 36: lantern.cluster.Read
-	(*Inspect)(nil),           // 37: lantern.cluster.Inspect
-	(*RestoreRooms)(nil),      // 38: lantern.cluster.RestoreRooms
-	(*Drain)(nil),             // 39: lantern.cluster.Drain
-	(*Cancel)(nil),            // 40: lantern.cluster.Cancel
-	(*FinishUpgrade)(nil),     // 41: lantern.cluster.FinishUpgrade
-	(*SealShard)(nil),         // 42: lantern.cluster.SealShard
-	(*StartList)(nil),         // 43: lantern.cluster.StartList
-	(*Clearance)(nil),         // 44: lantern.cluster.Clearance
-	(*Yield)(nil),             // 45: lantern.cluster.Yield
-	(*Reply)(nil),             // 46: lantern.cluster.Reply
-	(*SavedRoom)(nil),         // 47: lantern.cluster.SavedRoom
-	(*ReplyPart)(nil),         // 48: lantern.cluster.ReplyPart
-	(*Shard)(nil),             // 49: lantern.cluster.Shard
-	(*WorkerStatus)(nil),      // 50: lantern.cluster.WorkerStatus
-	(*RoomStatus)(nil),        // 51: lantern.cluster.RoomStatus
-	(*NodeStatus)(nil),        // 52: lantern.cluster.NodeStatus
-	(*Heartbeat)(nil),         // 53: lantern.cluster.Heartbeat
-	(*ReachReport)(nil),       // 54: lantern.cluster.ReachReport
-	(*SuspicionReport)(nil),   // 55: lantern.cluster.SuspicionReport
-	(*Silence)(nil),           // 56: lantern.cluster.Silence
-	(*LoadReport)(nil),        // 57: lantern.cluster.LoadReport
-	(*AgentVacancy)(nil),      // 58: lantern.cluster.AgentVacancy
-	(*Watch)(nil),             // 59: lantern.cluster.Watch
-	(*Ping)(nil),              // 60: lantern.cluster.Ping
-	(*Full)(nil),              // 61: lantern.cluster.Full
-	(*logpb.ShardList)(nil),   // 62: lantern.log.ShardList
-	(*WitnessDuty)(nil),       // 63: lantern.cluster.WitnessDuty
-	(*logpb.Worker)(nil),      // 64: lantern.log.Worker
-	(*logpb.Log)(nil),         // 65: lantern.log.Log
-	(*logpb.Saved)(nil),       // 66: lantern.log.Saved
-	(*logpb.Saving)(nil),      // 67: lantern.log.Saving
-	(*logpb.Record)(nil),      // 68: lantern.log.Record
-	(*logpb.Claim)(nil),       // 69: lantern.log.Claim
-	(*logpb.Timeline)(nil),    // 70: lantern.log.Timeline
-	(*RestoreBasis)(nil),      // 71: lantern.cluster.RestoreBasis
+	(*Door)(nil),              // 18: lantern.cluster.Door
+	(*Assign)(nil),            // 19: lantern.cluster.Assign
+	(*Prepare)(nil),           // 20: lantern.cluster.Prepare
+	(*Kept)(nil),              // 21: lantern.cluster.Kept
+	(*Standbys)(nil),          // 22: lantern.cluster.Standbys
+	(*Standby)(nil),           // 23: lantern.cluster.Standby
+	(*Reload)(nil),            // 24: lantern.cluster.Reload
+	(*ReadHistory)(nil),       // 25: lantern.cluster.ReadHistory
+	(*History)(nil),           // 26: lantern.cluster.History
+	(*Prepared)(nil),          // 27: lantern.cluster.Prepared
+	(*Revoke)(nil),            // 28: lantern.cluster.Revoke
+	(*Append)(nil),            // 29: lantern.cluster.Append
+	(*Acks)(nil),              // 30: lantern.cluster.Acks
+	(*Ack)(nil),               // 31: lantern.cluster.Ack
+	(*Snapshot)(nil),          // 32: lantern.cluster.Snapshot
+	(*Release)(nil),           // 33: lantern.cluster.Release
+	(*Directory)(nil),         // 34: lantern.cluster.Directory
+	(*Ownership)(nil),         // 35: lantern.cluster.Ownership
+	(*Locate)(nil),            // 36: lantern.cluster.Locate
+	(*Read)(nil),              // 37: lantern.cluster.Read
+	(*Inspect)(nil),           // 38: lantern.cluster.Inspect
+	(*RestoreRooms)(nil),      // 39: lantern.cluster.RestoreRooms
+	(*Drain)(nil),             // 40: lantern.cluster.Drain
+	(*Cancel)(nil),            // 41: lantern.cluster.Cancel
+	(*FinishUpgrade)(nil),     // 42: lantern.cluster.FinishUpgrade
+	(*SealShard)(nil),         // 43: lantern.cluster.SealShard
+	(*StartList)(nil),         // 44: lantern.cluster.StartList
+	(*Clearance)(nil),         // 45: lantern.cluster.Clearance
+	(*Yield)(nil),             // 46: lantern.cluster.Yield
+	(*Reply)(nil),             // 47: lantern.cluster.Reply
+	(*SavedRoom)(nil),         // 48: lantern.cluster.SavedRoom
+	(*ReplyPart)(nil),         // 49: lantern.cluster.ReplyPart
+	(*Shard)(nil),             // 50: lantern.cluster.Shard
+	(*WorkerStatus)(nil),      // 51: lantern.cluster.WorkerStatus
+	(*RoomStatus)(nil),        // 52: lantern.cluster.RoomStatus
+	(*NodeStatus)(nil),        // 53: lantern.cluster.NodeStatus
+	(*Heartbeat)(nil),         // 54: lantern.cluster.Heartbeat
+	(*ReachReport)(nil),       // 55: lantern.cluster.ReachReport
+	(*SuspicionReport)(nil),   // 56: lantern.cluster.SuspicionReport
+	(*Silence)(nil),           // 57: lantern.cluster.Silence
+	(*LoadReport)(nil),        // 58: lantern.cluster.LoadReport
+	(*AgentVacancy)(nil),      // 59: lantern.cluster.AgentVacancy
+	(*Watch)(nil),             // 60: lantern.cluster.Watch
+	(*Ping)(nil),              // 61: lantern.cluster.Ping
+	(*Full)(nil),              // 62: lantern.cluster.Full
+	(*logpb.ShardList)(nil),   // 63: lantern.log.ShardList
+	(*WitnessDuty)(nil),       // 64: lantern.cluster.WitnessDuty
+	(*logpb.Worker)(nil),      // 65: lantern.log.Worker
+	(*logpb.Log)(nil),         // 66: lantern.log.Log
+	(*logpb.Saved)(nil),       // 67: lantern.log.Saved
+	(*signalpb.Policy)(nil),   // 68: lantern.signal.Policy
+	(*logpb.Removal)(nil),     // 69: lantern.log.Removal
+	(*logpb.Saving)(nil),      // 70: lantern.log.Saving
+	(*logpb.Record)(nil),      // 71: lantern.log.Record
+	(*logpb.Claim)(nil),       // 72: lantern.log.Claim
+	(*logpb.Timeline)(nil),    // 73: lantern.log.Timeline
+	(*RestoreBasis)(nil),      // 74: lantern.cluster.RestoreBasis
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
-	4,  // 0: lantern.cluster.ToStore.attempt:type_name -> lantern.cluster.Attempt
-	44, // 1: lantern.cluster.ToStore.clearance:type_name -> lantern.cluster.Clearance
-	10, // 2: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
-	53, // 3: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
-	54, // 4: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
-	55, // 5: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
-	56, // 6: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
-	13, // 7: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
-	28, // 8: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
-	31, // 9: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
-	32, // 10: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
-	11, // 11: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	26, // 12: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
-	23, // 13: lantern.cluster.ToStore.reload:type_name -> lantern.cluster.Reload
-	24, // 14: lantern.cluster.ToStore.read_history:type_name -> lantern.cluster.ReadHistory
-	57, // 15: lantern.cluster.ToStore.load_report:type_name -> lantern.cluster.LoadReport
-	58, // 16: lantern.cluster.ToStore.agent_vacancy:type_name -> lantern.cluster.AgentVacancy
-	17, // 17: lantern.cluster.ToStore.remains:type_name -> lantern.cluster.Remains
-	35, // 18: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
-	36, // 19: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
-	37, // 20: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
-	39, // 21: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
-	40, // 22: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
-	41, // 23: lantern.cluster.ToStore.finish_upgrade:type_name -> lantern.cluster.FinishUpgrade
-	42, // 24: lantern.cluster.ToStore.seal_shard:type_name -> lantern.cluster.SealShard
-	43, // 25: lantern.cluster.ToStore.start_list:type_name -> lantern.cluster.StartList
-	45, // 26: lantern.cluster.ToStore.yield:type_name -> lantern.cluster.Yield
-	38, // 27: lantern.cluster.ToStore.restore_rooms:type_name -> lantern.cluster.RestoreRooms
-	11, // 28: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	18, // 29: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
-	27, // 30: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
-	29, // 31: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
-	33, // 32: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
-	46, // 33: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
-	16, // 34: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
-	48, // 35: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
-	19, // 36: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
-	25, // 37: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
-	59, // 38: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
-	60, // 39: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
-	61, // 40: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
-	6,  // 41: lantern.cluster.FromStore.standing:type_name -> lantern.cluster.Standing
-	21, // 42: lantern.cluster.FromStore.standbys:type_name -> lantern.cluster.Standbys
-	62, // 43: lantern.cluster.FromStore.shard_list:type_name -> lantern.log.ShardList
-	15, // 44: lantern.cluster.FromStore.recall:type_name -> lantern.cluster.Holding
-	8,  // 45: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
-	7,  // 46: lantern.cluster.Standing.shortage:type_name -> lantern.cluster.Shortage
-	63, // 47: lantern.cluster.Standing.duty:type_name -> lantern.cluster.WitnessDuty
-	9,  // 48: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
-	64, // 49: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
-	64, // 50: lantern.cluster.Ticket.owner:type_name -> lantern.log.Worker
-	11, // 51: lantern.cluster.Ticket.commit:type_name -> lantern.cluster.LeaderHeartbeat
-	15, // 52: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
-	14, // 53: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
-	26, // 54: lantern.cluster.Sync.prepared:type_name -> lantern.cluster.Prepared
-	65, // 55: lantern.cluster.Remains.log:type_name -> lantern.log.Log
-	66, // 56: lantern.cluster.Remains.saved:type_name -> lantern.log.Saved
-	65, // 57: lantern.cluster.Assign.log:type_name -> lantern.log.Log
-	20, // 58: lantern.cluster.Assign.kept:type_name -> lantern.cluster.Kept
-	67, // 59: lantern.cluster.Assign.saving:type_name -> lantern.log.Saving
-	65, // 60: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
-	20, // 61: lantern.cluster.Prepare.kept:type_name -> lantern.cluster.Kept
-	22, // 62: lantern.cluster.Standbys.rooms:type_name -> lantern.cluster.Standby
-	64, // 63: lantern.cluster.Standby.owner:type_name -> lantern.log.Worker
-	64, // 64: lantern.cluster.Standby.standby:type_name -> lantern.log.Worker
-	64, // 65: lantern.cluster.Standby.second:type_name -> lantern.log.Worker
-	68, // 66: lantern.cluster.History.records:type_name -> lantern.log.Record
-	69, // 67: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
-	67, // 68: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
-	30, // 69: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
-	0,  // 70: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
-	70, // 71: lantern.cluster.Release.timeline:type_name -> lantern.log.Timeline
-	64, // 72: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
-	34, // 73: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
-	58, // 74: lantern.cluster.Inspect.agent_searches:type_name -> lantern.cluster.AgentVacancy
-	47, // 75: lantern.cluster.RestoreRooms.rooms:type_name -> lantern.cluster.SavedRoom
-	71, // 76: lantern.cluster.RestoreRooms.basis:type_name -> lantern.cluster.RestoreBasis
-	62, // 77: lantern.cluster.StartList.list:type_name -> lantern.log.ShardList
-	2,  // 78: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	69, // 79: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	65, // 80: lantern.cluster.Reply.log:type_name -> lantern.log.Log
-	49, // 81: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
-	47, // 82: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
-	44, // 83: lantern.cluster.Reply.clearance:type_name -> lantern.cluster.Clearance
-	1,  // 84: lantern.cluster.Reply.restored:type_name -> lantern.cluster.RestoreRooms.Outcome
-	66, // 85: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
-	50, // 86: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
-	51, // 87: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	52, // 88: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
-	62, // 89: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
-	47, // 90: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
-	58, // 91: lantern.cluster.Shard.agent_vacancies:type_name -> lantern.cluster.AgentVacancy
-	62, // 92: lantern.cluster.Shard.offered_list:type_name -> lantern.log.ShardList
-	10, // 93: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	53, // 94: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	69, // 95: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	96, // [96:96] is the sub-list for method output_type
-	96, // [96:96] is the sub-list for method input_type
-	96, // [96:96] is the sub-list for extension type_name
-	96, // [96:96] is the sub-list for extension extendee
-	0,  // [0:96] is the sub-list for field type_name
+	4,   // 0: lantern.cluster.ToStore.attempt:type_name -> lantern.cluster.Attempt
+	45,  // 1: lantern.cluster.ToStore.clearance:type_name -> lantern.cluster.Clearance
+	10,  // 2: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
+	54,  // 3: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
+	55,  // 4: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
+	56,  // 5: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
+	57,  // 6: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
+	13,  // 7: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
+	29,  // 8: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
+	32,  // 9: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
+	33,  // 10: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
+	11,  // 11: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	27,  // 12: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
+	24,  // 13: lantern.cluster.ToStore.reload:type_name -> lantern.cluster.Reload
+	25,  // 14: lantern.cluster.ToStore.read_history:type_name -> lantern.cluster.ReadHistory
+	58,  // 15: lantern.cluster.ToStore.load_report:type_name -> lantern.cluster.LoadReport
+	59,  // 16: lantern.cluster.ToStore.agent_vacancy:type_name -> lantern.cluster.AgentVacancy
+	17,  // 17: lantern.cluster.ToStore.remains:type_name -> lantern.cluster.Remains
+	18,  // 18: lantern.cluster.ToStore.door:type_name -> lantern.cluster.Door
+	36,  // 19: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
+	37,  // 20: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
+	38,  // 21: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
+	40,  // 22: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
+	41,  // 23: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
+	42,  // 24: lantern.cluster.ToStore.finish_upgrade:type_name -> lantern.cluster.FinishUpgrade
+	43,  // 25: lantern.cluster.ToStore.seal_shard:type_name -> lantern.cluster.SealShard
+	44,  // 26: lantern.cluster.ToStore.start_list:type_name -> lantern.cluster.StartList
+	46,  // 27: lantern.cluster.ToStore.yield:type_name -> lantern.cluster.Yield
+	39,  // 28: lantern.cluster.ToStore.restore_rooms:type_name -> lantern.cluster.RestoreRooms
+	11,  // 29: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	19,  // 30: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
+	28,  // 31: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
+	30,  // 32: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
+	34,  // 33: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
+	47,  // 34: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
+	16,  // 35: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
+	49,  // 36: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
+	20,  // 37: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
+	26,  // 38: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
+	60,  // 39: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
+	61,  // 40: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
+	62,  // 41: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
+	6,   // 42: lantern.cluster.FromStore.standing:type_name -> lantern.cluster.Standing
+	22,  // 43: lantern.cluster.FromStore.standbys:type_name -> lantern.cluster.Standbys
+	63,  // 44: lantern.cluster.FromStore.shard_list:type_name -> lantern.log.ShardList
+	15,  // 45: lantern.cluster.FromStore.recall:type_name -> lantern.cluster.Holding
+	18,  // 46: lantern.cluster.FromStore.door:type_name -> lantern.cluster.Door
+	8,   // 47: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
+	7,   // 48: lantern.cluster.Standing.shortage:type_name -> lantern.cluster.Shortage
+	64,  // 49: lantern.cluster.Standing.duty:type_name -> lantern.cluster.WitnessDuty
+	9,   // 50: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
+	65,  // 51: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
+	65,  // 52: lantern.cluster.Ticket.owner:type_name -> lantern.log.Worker
+	11,  // 53: lantern.cluster.Ticket.commit:type_name -> lantern.cluster.LeaderHeartbeat
+	15,  // 54: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
+	14,  // 55: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
+	27,  // 56: lantern.cluster.Sync.prepared:type_name -> lantern.cluster.Prepared
+	66,  // 57: lantern.cluster.Remains.log:type_name -> lantern.log.Log
+	67,  // 58: lantern.cluster.Remains.saved:type_name -> lantern.log.Saved
+	68,  // 59: lantern.cluster.Door.policy:type_name -> lantern.signal.Policy
+	69,  // 60: lantern.cluster.Door.removals:type_name -> lantern.log.Removal
+	66,  // 61: lantern.cluster.Assign.log:type_name -> lantern.log.Log
+	21,  // 62: lantern.cluster.Assign.kept:type_name -> lantern.cluster.Kept
+	70,  // 63: lantern.cluster.Assign.saving:type_name -> lantern.log.Saving
+	66,  // 64: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
+	21,  // 65: lantern.cluster.Prepare.kept:type_name -> lantern.cluster.Kept
+	23,  // 66: lantern.cluster.Standbys.rooms:type_name -> lantern.cluster.Standby
+	65,  // 67: lantern.cluster.Standby.owner:type_name -> lantern.log.Worker
+	65,  // 68: lantern.cluster.Standby.standby:type_name -> lantern.log.Worker
+	65,  // 69: lantern.cluster.Standby.second:type_name -> lantern.log.Worker
+	71,  // 70: lantern.cluster.History.records:type_name -> lantern.log.Record
+	72,  // 71: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
+	70,  // 72: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
+	31,  // 73: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
+	0,   // 74: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
+	73,  // 75: lantern.cluster.Release.timeline:type_name -> lantern.log.Timeline
+	65,  // 76: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
+	35,  // 77: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
+	59,  // 78: lantern.cluster.Inspect.agent_searches:type_name -> lantern.cluster.AgentVacancy
+	48,  // 79: lantern.cluster.RestoreRooms.rooms:type_name -> lantern.cluster.SavedRoom
+	74,  // 80: lantern.cluster.RestoreRooms.basis:type_name -> lantern.cluster.RestoreBasis
+	63,  // 81: lantern.cluster.StartList.list:type_name -> lantern.log.ShardList
+	2,   // 82: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
+	72,  // 83: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	66,  // 84: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	50,  // 85: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
+	48,  // 86: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
+	45,  // 87: lantern.cluster.Reply.clearance:type_name -> lantern.cluster.Clearance
+	1,   // 88: lantern.cluster.Reply.restored:type_name -> lantern.cluster.RestoreRooms.Outcome
+	67,  // 89: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
+	51,  // 90: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
+	52,  // 91: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
+	53,  // 92: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	63,  // 93: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
+	48,  // 94: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
+	59,  // 95: lantern.cluster.Shard.agent_vacancies:type_name -> lantern.cluster.AgentVacancy
+	63,  // 96: lantern.cluster.Shard.offered_list:type_name -> lantern.log.ShardList
+	10,  // 97: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	54,  // 98: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	72,  // 99: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	100, // [100:100] is the sub-list for method output_type
+	100, // [100:100] is the sub-list for method input_type
+	100, // [100:100] is the sub-list for extension type_name
+	100, // [100:100] is the sub-list for extension extendee
+	0,   // [0:100] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -5871,6 +5999,7 @@ func file_clusterpb_store_proto_init() {
 		(*ToStore_Vacancy)(nil),
 		(*ToStore_AgentVacancy)(nil),
 		(*ToStore_Remains)(nil),
+		(*ToStore_Door)(nil),
 		(*ToStore_Locate)(nil),
 		(*ToStore_Read)(nil),
 		(*ToStore_Inspect)(nil),
@@ -5903,16 +6032,17 @@ func file_clusterpb_store_proto_init() {
 		(*FromStore_ShardList)(nil),
 		(*FromStore_Recall)(nil),
 		(*FromStore_AheadUs)(nil),
+		(*FromStore_Door)(nil),
 	}
-	file_clusterpb_store_proto_msgTypes[25].OneofWrappers = []any{}
-	file_clusterpb_store_proto_msgTypes[34].OneofWrappers = []any{}
+	file_clusterpb_store_proto_msgTypes[26].OneofWrappers = []any{}
+	file_clusterpb_store_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_store_proto_rawDesc), len(file_clusterpb_store_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

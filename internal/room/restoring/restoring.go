@@ -104,10 +104,15 @@ func Policy(basis *clusterpb.RestoreBasis, backup, live *signalpb.Policy, setUs 
 	if isLater(basis, setUs) {
 		return live
 	}
+	return Closed(backup, live)
+}
+
+// Closed returns a policy that also has the lock and the waiting room of another.
+func Closed(base, other *signalpb.Policy) *signalpb.Policy {
 	policy := new(signalpb.Policy)
-	proto.Merge(policy, backup)
-	policy.Locked = new(backup.GetLocked() || live.GetLocked())
-	policy.WaitingRoom = new(backup.GetWaitingRoom() || live.GetWaitingRoom())
+	proto.Merge(policy, base)
+	policy.Locked = new(base.GetLocked() || other.GetLocked())
+	policy.WaitingRoom = new(base.GetWaitingRoom() || other.GetWaitingRoom())
 	return policy
 }
 

@@ -108,3 +108,10 @@ func (t *Term) takeBack(from *Peer, remains *clusterpb.Remains) {
 		t.round.TakenBack++
 	}
 }
+
+// passOn sends a room's owner the door of one that came too late to be recalled.
+func (t *Term) passOn(door *clusterpb.Door) {
+	if owner := t.workers[t.pendingBatch.Holder(door.GetRoom()).GetOwner().GetId()]; owner != nil {
+		owner.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Door{Door: door}})
+	}
+}

@@ -59,6 +59,7 @@ type Host struct {
 	Census   Census
 	Shards   ShardStatuses
 	Memory   MemoryGauge
+	doors    lateDoors
 	outages  [shardlist.MaxShards]outage
 	// resends has a queue for each shard.
 	resends [shardlist.MaxShards]resendQueue

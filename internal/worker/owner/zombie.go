@@ -33,6 +33,7 @@ func (o *Owner) stopFor(claim *logpb.Claim) {
 	o.revoked.Store(true)
 	o.meters.part(o.transports.standby, claimedAt(claim)) //mutant:parting-readings
 	o.host.Readings.SendParting(o.name, claim)
+	o.leaveDoor(claim)
 	o.stop()
 }
 

@@ -1,0 +1,51 @@
+package room
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/internal/room/joining"
+	"github.com/lanternwork/lantern/internal/room/restoring"
+	"github.com/lanternwork/lantern/internal/version"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// An owner that has missed a roll call may have the only record of its meeting's latest lock and removals. It is too late
+// to hand the room back, so its successor takes those as it would a backup's: by their dates, and only to keep people out.
+
+// Door returns what keeps people out of the meeting, or nil if nothing does. It leaves out what was decided from some time on.
+func (s *State) Door(undecidedFrom time.Duration) *clusterpb.Door {
+	if s.Version() < version.LateDoors || s.Ended() {
+		return nil
+	}
+	door, beforeUs := &clusterpb.Door{MeetingId: uint64(s.MeetingID())}, undecidedFrom.Microseconds()
+	door.Removals = slices.DeleteFunc(s.RemovalsInForce(undecidedFrom), func(r *logpb.Removal) bool { return joining.DateOf(r) >= beforeUs })
+	isClosed := s.Policy().GetLocked() || s.Policy().GetWaitingRoom()
+	if setUs := s.timeline.GetPolicyUs(); isClosed && setUs < beforeUs {
+		door.Policy, door.PolicyUs = s.Policy(), setUs
+	}
+	if door.Policy == nil && len(door.Removals) == 0 {
+		return nil
+	}
+	return door
+}
+
+// TakeDoor returns the entries that give the meeting what it lacks of an earlier owner's door.
+func (s *State) TakeDoor(door *clusterpb.Door) (entries []*logpb.Entry) {
+	if s.Version() < version.LateDoors || !s.GoesOn(epochs.Epoch(door.MeetingId)) {
+		return nil
+	}
+	if door.PolicyUs > s.timeline.GetPolicyUs() {
+		live := changedPolicy(nil, s.Policy())
+		if closed := changedPolicy(nil, restoring.Closed(live, door.Policy)); !proto.Equal(closed, live) {
+			entries = append(entries, &logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Policy{Policy: closed}}})
+		}
+	}
+	removals, _ := s.restoreRemovals(&clusterpb.RestoreLog{Removals: door.Removals}) // It refuses what the log has already.
+	return append(entries, removals...)
+}
