@@ -75,6 +75,27 @@ func TestAfterALossOnlyThoseWhoWereStillThereAreBilled(t *testing.T) {
 	}
 }
 
+func TestSomebodyWhoLeftInHerOwnersLastMomentIsNotBilledAgain(t *testing.T) {
+	for phase := time.Duration(0); phase < 200*ms; phase += 15 * ms { // Readings leave with the owner's heartbeats.
+		t.Run(phase.String(), func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				d.w.Store.callsRoll = true
+				ada, _ := d.arrive(d.asking("ada")), d.arrive(d.asking("bob"))
+				d.w.Run(standbyLag)
+				restore := d.backUpDisks()
+				d.w.Run(time.Second + phase)
+				ada.submit(changeOf(`leave {}`))
+				d.w.Until(func() bool { return ada.closed != nil })
+				d.owner().Kill()
+				restore()
+				d.w.Run(3 * time.Second)
+				d.w.Require(d.state().Identified("ada") != nil, "schedule", "the log has her leave")
+				expect(t, "the summaries", d.endAndListBills(), "bob")
+			})
+		})
+	}
+}
+
 func TestAPowerCutThatLosesNothingBillsEverybody(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		d.w.Store.callsRoll = true

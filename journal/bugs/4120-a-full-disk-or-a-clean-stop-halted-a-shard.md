@@ -40,7 +40,7 @@ With three stops it found none in the 27 million states that fitted in 6 GB.
 
 **Tests.** `TestACleanStopAndACrashHaltNoShardWithANodeDown` has lost its mark, and has three more cases. `TestAStubIsGoodOnlyForItsOwnReceipt` and `TestOnlyANodeWithItsStubGetsAnInheritedReceipt` hold the guards. The finder's scene is right.
 
-**Cost.** A mark is about 100 bytes longer while its node keeps a receipt. A store whose nodes are stopped one by one, and started with no reboot, may now go on with no comparison of logs, as it does after crashes.
+**Cost.** The model takes twice as long: 85 s for 42, on a busy machine. We did not finish a search with four stops, which is what the second option's loss takes. A mark is about 100 bytes longer while its node keeps a receipt. A store whose nodes are stopped one by one, and started with no reboot, may now go on with no comparison of logs, as it does after crashes.
 
 **Left.** If all three run, and the keeper fails for good before the stopped node is back, the other two wait for an operator. So they do if the node crashes between the grant and its next mark.
 The third node cannot tell the first case from one in which the stopped node ran on elsewhere with its keeper, and has come back on an old disk. To ask both peers for a receipt would halt a node that reboots while either is down.

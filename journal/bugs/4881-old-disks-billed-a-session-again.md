@@ -13,6 +13,8 @@ To have apps key summaries by the time of the join would have left every existin
 
 **Tests.** `TestAMeetingThatOldDisksBringBackBillsNobodyAgain` and `TestAfterALossOnlyThoseWhoWereStillThereAreBilled` in `seeded` failed without the fix. `TestAPowerCutThatLosesNothingBillsEverybody` holds its limit.
 
-**Cost.** Somebody who was still there, never returns, and whose room lost its standby too, is not billed, as in a new era. It needs version 7.
+The finder's scene still failed after that. It kills the owner as the webhook arrives, and the reading that ends a session waited for the next heartbeat. It now leaves at once (`TestSomebodyWhoLeftInHerOwnersLastMomentIsNotBilledAgain`).
+
+**Cost.** Each departure sends a datagram of its own. Somebody who was still there, never returns, and whose room lost its standby too, is not billed, as in a new era. It needs version 7.
 
 **Left.** A restore that no server outlives looks like a power cut, and nobody is doubted. Nor is anybody if the leader that called the roll falls before it has claimed the room. The runbook's new era covers both.

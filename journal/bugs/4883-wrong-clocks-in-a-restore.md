@@ -22,6 +22,8 @@
 
 **Fix.** A batch's header keeps when its era began, on the shard's clock, and the loss is no later than that. The era's own number would not do: it follows the wall clock, which can be behind the old disks' last changes.
 
-**Test.** `TestWhatIsSetInANewEraIsLaterThanABackupWhateverTheClockSays` in `room/restoring`, and the finder's scene.
+The same time now dates a founding. By the era's number, a fast clock had put that after the deletions that followed it.
+
+**Tests.** `TestADeletionInAStoreThatAFastClockHasFoundedOutranksABackup` and `TestWhatIsSetInANewEraIsLaterThanABackupWhateverTheClockSays` in `room/restoring`, and the finder's scene.
 
 **Cost.** Each batch and each of the leader's heartbeats is 8 to 10 bytes longer. It needs version 7.

@@ -23,3 +23,9 @@ The third release listed these together as known issues. Four are fixed, and eig
 | A browser plays nothing in a slot that rolls, until its `Confirm` has arrived | Confirming first, and going back to the old SSRC, each only move the hole. Neither was built ([109](109-roll-before-confirm.md)) |
 | Somebody who reaches no gateway loses her media 60 s after her worker began to stop | A standby now moves her with no gateway, if she has a pair to it. She can learn of a later standby only by signalling, and nothing else was tried |
 | A shard that loses its quorum during a node's renaming stays down until all have the new `--peers` | It has since been fixed, as [bug 1089](1089-quorum-lost-in-a-renaming.md) |
+## What is left of the store's
+
+**A whole restart takes nearly 3 s at the peak.** A node must verify its log and load every room before it serves. Serving sooner would take rooms that load on demand, which is a new design of the store. We have not tried it.
+
+**An added shard makes no room while an older one is down** (bug 2201). Only the older shard knows whether it has the name, and a guess could make a room twice, or open a saved lock.
+It could hand the added shard a list of the names that it keeps, once and for all, with its highest epoch. That is a new protocol, which must also survive a restore of either shard. We have not tried it.

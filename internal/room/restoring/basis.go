@@ -53,7 +53,7 @@ func Basis(source *adminpb.BackupSource, shards []*clusterpb.LeaderHeartbeat, mi
 	for _, heir := range heirs {
 		lostUs := earliestUs // There may have been other eras in between, so the loss may have come at any time.
 		if heir.GetFounded() {
-			lostUs = epochs.StartOfEra(heir.GetEra()).UnixMicro()
+			lostUs = cmp.Or(heir.GetEraBeganUs(), epochs.StartOfEra(heir.GetEra()).UnixMicro())
 		}
 		basis.LostUs = min(basis.GetLostUs(), lostUs)
 		basis.Emptied = basis.GetEmptied() && heir.GetFounded() && InWindow(heir.GetEra(), heir.GetTimeUs())

@@ -140,6 +140,15 @@ func TestWhatIsSetInANewEraIsLaterThanABackupWhateverTheClockSays(t *testing.T) 
 	}
 }
 
+// Workers have kept the shard's clock right, and the era's number follows the nodes' fast one.
+func TestADeletionInAStoreThatAFastClockHasFoundedOutranksABackup(t *testing.T) {
+	source := &adminpb.BackupSource{Store: 1, Era: 10, Taken: timestamppb.New(epochs.StartOfEra(100))}
+	basis := Basis(source, []*clusterpb.LeaderHeartbeat{{Store: 1, Era: 500, Generation: 500, Founded: true, EraBeganUs: at(200), TimeUs: at(220)}}, true)
+	if got := Settings(basis, &logpb.Saved{}, Live{DateUs: at(210)}); got != Keep {
+		t.Errorf("the verdict is %d", got)
+	}
+}
+
 // The nodes started together at second 200, and had lost nothing. The room was deleted by mistake at second 300.
 func TestARoomThatWasDeletedAfterAPowerCutComesBackIfTheOperatorAsks(t *testing.T) {
 	knownbug.Expect(t, "it stays deleted")

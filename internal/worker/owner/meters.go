@@ -205,6 +205,7 @@ func (m *meters) end(standby *logpb.Worker, ids ...uint32) {
 		ended.People = append(ended.People, &clusterpb.Reading{Participant: id})
 	}
 	m.host.Readings.Add(standby, ended)
+	m.host.Readings.Hurry() // It must not be later than the webhook, or a crash could leave the standby to bill her again.
 }
 
 // lastReading returns that of a member of a log which may be an old copy, if her session went on for as long as its owner was heard.

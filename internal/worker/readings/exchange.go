@@ -55,7 +55,7 @@ func (r Reading) Usage() *logpb.Usage {
 
 // Exchange sends a worker's readings, and holds those of the rooms that it stands by for. Any goroutine may use it.
 type Exchange struct {
-	// Send must not block. It is called only by Flush.
+	// Send must not block. Any goroutine may call it.
 	Send func(to *logpb.Worker, datagram []byte)
 
 	keys     liveness.Sealer
@@ -118,6 +118,13 @@ func (e *Exchange) add(to *logpb.Worker, m *clusterpb.RoomReadings) {
 func (e *Exchange) Flush() {
 	e.mu.Lock()
 	e.open()
+	e.mu.Unlock()
+	e.Hurry()
+}
+
+// Hurry sends all that was added.
+func (e *Exchange) Hurry() {
+	e.mu.Lock()
 	outboxes := slices.Collect(maps.Values(e.outboxes))
 	clear(e.outboxes)
 	e.mu.Unlock()

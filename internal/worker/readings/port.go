@@ -16,7 +16,9 @@ const resolveEvery = 10 * time.Second
 
 // Port sends datagrams to where other workers take heartbeats.
 type Port struct {
-	socket *udp.Socket
+	// socket is nil once the port is closed. An owner may outlast that.
+	socket  *udp.Socket
+	closing sync.RWMutex
 
 	mu        sync.Mutex
 	addresses map[string]*address
@@ -34,12 +36,19 @@ func OpenPort(at netip.Addr) (*Port, error) {
 	return &Port{socket: socket, addresses: map[string]*address{}}, err
 }
 
-// Close follows the last Send.
-func (p *Port) Close() { _ = p.socket.Close() }
+// Close has any later Send dropped.
+func (p *Port) Close() {
+	p.closing.Lock()
+	defer p.closing.Unlock()
+	_ = p.socket.Close()
+	p.socket = nil
+}
 
 // Send drops what cannot go at once, since the next reading replaces it.
 func (p *Port) Send(to *logpb.Worker, datagram []byte) {
-	if remote := p.resolve(to.GetAddress()); remote.IsValid() {
+	p.closing.RLock()
+	defer p.closing.RUnlock()
+	if remote := p.resolve(to.GetAddress()); remote.IsValid() && p.socket != nil {
 		_ = p.socket.SendNow(udp.Path{Remote: remote}, datagram)
 	}
 }
