@@ -244,12 +244,7 @@ func (r *receiver) judgeGap(g gap, starting bool) {
 				since = max(since, o.served)
 			}
 		}
-		crash := r.faults[last].From
-		needsSignalling := !g.paired || crash-g.keyed < standbyTime
-		if redialled, lost := r.redialledAfter(crash); lost && needsSignalling {
-			since = max(since, min(redialled, g.To))
-		}
-		since = max(since, min(r.heldUpUntil(g.span), g.To))
+		since = max(since, min(max(r.signallingBack(g, r.faults[last].From), r.heldUpUntil(g.span)), g.To))
 		g.charged = g.To - since
 		if !starting || g.charged > recoveryLimit {
 			r.charge(last, g)

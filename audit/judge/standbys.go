@@ -59,19 +59,21 @@ func (v *Verdict) withoutGateways(during span, actions ...record.Action) (back m
 	return back, down >= gateways
 }
 
-// redialledAfter returns when all clients must have signalling again, if every gateway was dead at some moment. A client backs off for up to 2 s.
-func (v *Verdict) redialledAfter(at moment) (redialled moment, lost bool) {
-	back, lost := v.withoutGateways(span{From: at, To: at}, record.Kill)
-	if !lost {
-		return 0, false
+// signallingBack returns when the first gateway came back, if all were dead at a crash and a gap needed one to end. Otherwise it returns 0.
+func (v *Verdict) signallingBack(g gap, crash moment) moment {
+	needsSignalling := !g.paired || crash-g.keyed < standbyTime
+	if back, lost := v.withoutGateways(span{From: crash, To: crash}, record.Kill); lost && needsSignalling {
+		return back
 	}
-	return back + recoveryLimit, true
+	return 0
 }
 
-// awaitedGateways reports a wait in which every gateway was killed, and that ended soon enough after their return.
+// awaitedGateways reports a wait for an answer or a new stream in which every gateway was killed, and that ended soon enough after their return.
 func (v *Verdict) awaitedGateways(wait span) bool {
+	const longestBackoff = 2 * time.Second
 	return slices.ContainsFunc(v.faults, func(f record.Fault) bool {
-		redialled, lost := v.redialledAfter(f.Struck)
+		back, lost := v.withoutGateways(span{From: f.Struck, To: f.Struck}, record.Kill)
+		redialled := back + longestBackoff
 		return lost && wait.Overlaps(span{From: f.From, To: redialled}) && wait.To <= redialled+recoveryLimit
 	})
 }

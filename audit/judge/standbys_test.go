@@ -21,3 +21,22 @@ func TestOnlyALossOfEveryGatewayExcusesAWait(t *testing.T) {
 		}
 	}
 }
+
+func TestARecoveryThatNeedsAGatewayCountsFromTheFirstOnesReturn(t *testing.T) {
+	const s = time.Second
+	for name, c := range map[string]struct {
+		dead int
+		gap  gap
+		want moment
+	}{
+		"she has no standby":    {3, gap{}, 17 * s},
+		"she has one":           {3, gap{paired: true}, 0},
+		"she has only now keys": {3, gap{paired: true, keyed: 11 * s}, 17 * s},
+		"a gateway runs":        {2, gap{}, 0},
+	} {
+		killed := record.Fault{Span: span{From: 10 * s, To: 17 * s}, Struck: 10 * s, Action: record.Kill, Role: record.Gateway}
+		if got := newVerdict(&record.Record{Faults: slices.Repeat([]record.Fault{killed}, c.dead)}).signallingBack(c.gap, 12*s); got != c.want {
+			t.Errorf("if %s, it counts from %v", name, got)
+		}
+	}
+}
