@@ -172,7 +172,11 @@ func routeWith(epoch, first, second uint64) *signalpb.Route {
 // checked returns the workers, of those of some epochs, that the client checks within the time that it may take.
 func (r *rig) checked(epochs ...uint64) []uint64 {
 	time.Sleep(secondSpread)
-	sent := r.takeDatagrams(stun.IsMessage)
+	// The rig's owner answers no routine check, and one that goes on to a standby as a detour makes no pair.
+	sent := r.takeDatagrams(func(d []byte) bool {
+		m := &stun.Message{Raw: d}
+		return m.Decode() == nil && !m.Contains(wire.AttrDetour)
+	})
 	return slices.DeleteFunc(epochs, func(epoch uint64) bool {
 		return !slices.ContainsFunc(sent, func(d sentDatagram) bool { return d.to == workerOf(epoch) })
 	})
