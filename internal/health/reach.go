@@ -83,7 +83,8 @@ func (m *Monitor) assess(w *Worker) (cutOff bool) {
 // side, so they rule no worker out, unless there is no other gateway to go by.
 func (m *Monitor) weighGateways() {
 	e := &m.evidence
-	if e.gateways == 0 && (m.fleet.Empty() || m.now.Sub(e.began) > CutOffAfter) {
+	waitedForThem := m.now.Sub(e.began) > CutOffAfter || m.fleet.Empty() && m.GatewaysHaveReported()
+	if e.gateways == 0 && waitedForThem {
 		e.noGatewaysAt = m.now
 	}
 	blind := map[string]spell.Spell{}

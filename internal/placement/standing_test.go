@@ -33,3 +33,18 @@ func TestANewWorkerAwaitsNoLinkWhileThereIsNoGateway(t *testing.T) {
 		t.Error("it would never be ready")
 	}
 }
+
+func TestANewLeaderAwaitsItsGatewaysBeforeItExcusesALink(t *testing.T) {
+	f := newFleet(t, 0)
+	lost := f.add()
+	lost.neverLinked = true
+	f.run(5 * time.Second)
+	f.elect()
+	f.gateways = 0
+	f.run(100 * time.Millisecond)
+	f.gateways = 2
+	f.run(100 * time.Millisecond)
+	if !f.WorkerStanding(lost.id()).Unlinked {
+		t.Error("it would be ready, though no gateway has ever reached it")
+	}
+}

@@ -9,3 +9,5 @@
 **Test.** `placement.TestANewWorkerIsUnlinkedUntilItCanBeGivenARoom` failed before.
 
 **Cost.** A worker is ready one heartbeat of its own and one of the store's later. Under a store of the last release, which an upgrade replaces first, a new worker can be ready before any gateway has linked to it.
+
+**Beside it.** A model that tested this fix found that a worker which no gateway can reach was ready for 1.5 s after each change of leader, in the last release too. A leader with no rooms concluded in its first round that there were no gateways. It now gives them 400 ms, so the workers of a cluster with no gateway are ready that much later. `TestANewLeaderAwaitsItsGatewaysBeforeItExcusesALink` failed before.
