@@ -32,7 +32,8 @@ type dialer struct {
 
 // pause counts a connection's failure, and returns the wait before the next dial. Each
 // gateway gets one try without a wait, unless a refusal asks for one.
-func (d *dialer) pause(conn *connection, err error, now time.Duration) time.Duration {
+func (c *Client) pause(conn *connection, err error, now time.Duration) time.Duration {
+	d := &c.signal.dialer
 	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Temporary() {
 		d.refusals++
 		if d.refusals > 1 {
@@ -44,10 +45,14 @@ func (d *dialer) pause(conn *connection, err error, now time.Duration) time.Dura
 		return Backoff(d.refusals, err)
 	}
 	d.failures++
-	if d.failures > len(d.urls) {
-		return Backoff(d.failures-len(d.urls), err)
+	switch beyond := d.failures - len(d.urls); {
+	case beyond <= 0:
+		return 0
+	case c.transport.dark(now):
+		return backoffUpTo(darkBackoff, beyond, err)
+	default:
+		return Backoff(beyond, err)
 	}
-	return 0
 }
 
 // probing reports whether a join would still rather try another gateway than be refused.
@@ -221,6 +226,6 @@ func (c *Client) ended(conn *connection, err error, now time.Duration) {
 		if now-conn.began < dialTimeout {
 			s.unanswered = max(s.unanswered-1, 0)
 		}
-		c.alarm.set(&s.dialAt, now+s.pause(conn, err, now))
+		c.alarm.set(&s.dialAt, now+c.pause(conn, err, now))
 	}
 }

@@ -5,14 +5,11 @@ import (
 	"errors"
 	"testing"
 	"time"
-
-	"github.com/lanternwork/lantern/internal/knownbug"
 )
 
 // Bug 4920. She has no standby, and her worker has gone. Of her 2 s, an ICE restart and a keyframe need the last quarter.
-// The back-off is random, and about one client in ten is late, so the test plays 300.
+// The back-off is random, so the test plays 300.
 func TestAClientWithNoMediaReachesAGatewaySoonAfterItsReturn(t *testing.T) {
-	knownbug.Expect(t, "reached it after")
 	var longest time.Duration
 	for i := range 300 {
 		var back time.Time

@@ -29,6 +29,8 @@ const (
 
 	firstBackoff = 100 * time.Millisecond
 	lastBackoff  = 2 * time.Second
+	// darkBackoff takes its place after failed dials while the worker is silent too, since a gateway's return may bring media back.
+	darkBackoff = time.Second
 
 	// lostAfter is when the gateway hears that the worker is silent.
 	lostAfter = 600 * time.Millisecond
@@ -46,8 +48,10 @@ const joinProbes, joinProbing = 4, 500 * time.Millisecond
 // Backoff is how long to wait after a number of failures in a row, the last of
 // which was err: 100 ms doubling to 2 s, or the service's hint if that is
 // longer, spread so that a crowd does not come back together.
-func Backoff(failures int, err error) time.Duration {
-	half := min(firstBackoff<<min(max(failures-1, 0), 5), lastBackoff) / 2
+func Backoff(failures int, err error) time.Duration { return backoffUpTo(lastBackoff, failures, err) }
+
+func backoffUpTo(last time.Duration, failures int, err error) time.Duration {
+	half := min(firstBackoff<<min(max(failures-1, 0), 5), last) / 2
 	var hint time.Duration
 	if refusal, ok := errors.AsType[*Error](err); ok {
 		hint = refusal.RetryAfter

@@ -15,7 +15,7 @@ func TestTimeoutsAreThoseOfTheProtocol(t *testing.T) {
 	for name, value := range map[string]time.Duration{
 		"Silence": silence, "Stall": stall, "Steady": steadyAfter, "Idle interval": idleInterval, "Beat": beatInterval, "Keep-alive": keepAlive, "Dial timeout": dialTimeout,
 		"First back-off": firstBackoff, "Last back-off": lastBackoff, "Settled": settledAfter, "Lost": lostAfter, "Probe margin": probeMargin, "Longest gap": longestGap,
-		"Leap": leapLasts,
+		"Leap": leapLasts, "Dark back-off": darkBackoff,
 	} {
 		if row := fmt.Sprintf("| %s | %d |", name, value.Milliseconds()); !strings.Contains(protocol, row) {
 			t.Errorf("docs/protocol.md has no row %q", row)

@@ -23,6 +23,8 @@ Browsers could ask the standbys in turns. But a restart gives up the pair to the
 
 The second row was 4.2 and 4.9 s while a failed detour was first tried again by itself.
 
+**What failed.** The change made `client.TestAStandbyThatIsPostedPastAFrozenGatewayIsChecked` fail in 2 runs of 5. Its owner answers no routine check, and it took a detour by the second standby for a new pair. It now tells the two apart.
+
 **Cost.** A publisher's posted route grows by about 15 bytes. A browser whose owner is dead, with no store and no gateway, restarts ICE every 2.2 s. Somebody who asks both standbys takes one of each one's 256 detours.
 
 **Tests.** "needs no gateway to find a standby that it reaches" and "needs none to learn that it is not heard" in `sdk/js/test/detour.test.ts`, "a publisher with no gateway follows what the others can play, and what they watch" in `codecs.test.ts`,

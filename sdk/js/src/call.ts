@@ -172,6 +172,7 @@ export class Call {
           if (this.#accepts(route)) media.route(route);
         },
         needsNoGateway: () => media.covered && media.connected,
+        dark: () => !!this.media?.peer?.secured && !this.media.connected,
         event: (event) => this.#event(event),
         news: (news) => this.#news(news),
         ended: (error, rejoin) => this.#ended(error, rejoin),

@@ -6,10 +6,12 @@ import { type Outgoing, Socket } from "./socket.js";
 import { Spelling } from "./spelling.js";
 import {
   backoffMs,
+  darkBackoffMs,
   dialTimeoutMs,
   dialWaitLimitMs,
   joinProbes,
   joinProbingMs,
+  lastBackoffMs,
   pongTimeoutFactor,
   quickDials,
   settledAfterMs,
@@ -33,6 +35,8 @@ export interface GatewaysListener {
   waiting(waiting: Waiting | undefined): void;
   /** Neither a request nor media waits for a gateway. */
   canWait(): boolean;
+  /** The page has had a worker, and no longer reaches it. */
+  dark(): boolean;
 }
 
 export interface Connection {
@@ -153,7 +157,7 @@ export class Gateways {
   /** Counts a failure. Each gateway gets one try without a wait. */
   #pause(): number {
     const beyond = ++this.#run.failures - this.urls.length;
-    return beyond > 0 ? backoffMs(beyond) : 0;
+    return beyond > 0 ? backoffMs(beyond, 0, this.listener.dark() ? darkBackoffMs : lastBackoffMs) : 0;
   }
 
   #settle(): void {

@@ -55,6 +55,7 @@ function setUp(urls = ["a", "b"], ready = true, previous?: SessionId, store?: bi
     served: vi.fn(),
     waiting: vi.fn(),
     needsNoGateway: vi.fn(),
+    dark: vi.fn(),
     route: vi.fn(),
     event: vi.fn(),
     news: vi.fn(),
@@ -131,6 +132,23 @@ describe("after the crash of a large gateway", () => {
     vi.advanceTimersByTime(1);
     expect(dialled()).toBe(true);
   });
+});
+
+// Bug 4920.
+test.each([
+  [true, 500, 1000],
+  [false, 1000, 2000],
+])("a page that has lost its worker too (%s) dials dead gateways every %i to %i ms", (dark, least, most) => {
+  seat().listener.dark.mockReturnValue(dark);
+  const waits = Array.from({ length: 30 }, () => {
+    const [refused, at] = [Wire.newest, performance.now()];
+    Wire.dialsMs = [dialTimeoutMs];
+    refused.onclose?.();
+    while (Wire.newest === refused) vi.advanceTimersByTime(1);
+    return performance.now() - at;
+  }).slice(10);
+  expect(Math.min(...waits)).toBeGreaterThanOrEqual(least);
+  expect(Math.max(...waits)).toBeLessThanOrEqual(most);
 });
 
 test("a standby that the owner has heard of is not confirmed again", () => {

@@ -26,6 +26,8 @@ export interface SessionListener {
   waiting(waiting: Waiting | undefined): void;
   /** A standby could nominate the browser with no gateway, and its media connection works. */
   needsNoGateway(): boolean;
+  /** The page has had a worker, and no longer reaches it. */
+  dark(): boolean;
   route(route: Route): void;
   event(event: Event): void;
   /** Any other message from the room's owner. */
@@ -104,6 +106,7 @@ export class Session {
       served: (served) => listener.served(served),
       waiting: (waiting) => this.#setWaiting(waiting),
       canWait: () => !this.#requests.pending && listener.needsNoGateway(),
+      dark: () => listener.dark(),
     });
   }
 

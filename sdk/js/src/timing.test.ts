@@ -18,6 +18,7 @@ test("the timeouts are those of the protocol", () => {
     "Dial timeout": timing.dialTimeoutMs,
     "First back-off": timing.firstBackoffMs,
     "Last back-off": timing.lastBackoffMs,
+    "Dark back-off": timing.darkBackoffMs,
     Settled: timing.settledAfterMs,
     Lost: timing.lostAfterMs,
     "Probe margin": timing.probeMarginMs,

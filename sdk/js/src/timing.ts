@@ -18,6 +18,8 @@ export const dialTimeoutMs = 8000;
 export const settledAfterMs = 1000;
 export const firstBackoffMs = 100;
 export const lastBackoffMs = 2000;
+/** Takes its place after failed dials while the worker is silent too, since a gateway's return may bring media back. */
+export const darkBackoffMs = 1000;
 /** When the gateway hears that the worker is silent. */
 export const lostAfterMs = 600;
 /** A probe's packets may come this much later than the route that tells of them. */
@@ -32,8 +34,8 @@ export const joinProbes = 4;
 export const joinProbingMs = 500;
 
 /** The wait after a number of failures in a row, spread so that a crowd does not come back together. */
-export function backoffMs(failures: number, hintMs = 0): number {
-  const half = Math.min(firstBackoffMs * 2 ** Math.max(failures - 1, 0), lastBackoffMs) / 2;
+export function backoffMs(failures: number, hintMs = 0, lastMs = lastBackoffMs): number {
+  const half = Math.min(firstBackoffMs * 2 ** Math.max(failures - 1, 0), lastMs) / 2;
   return Math.max(half, hintMs) + Math.random() * Math.max(half, hintMs / 2);
 }
 
