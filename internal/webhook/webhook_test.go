@@ -350,6 +350,7 @@ func TestASuccessorSendsTheSummaryOfARecount(t *testing.T) {
 		records := []*logpb.Record{{Claim: &logpb.Claim{Epoch: 15}}, {Entry: first}, {Entry: recount}}
 		_, app := start(t, http.StatusOK, &logpb.Log{Claim: records[0].GetClaim(), First: 1, Records: records}, 1)
 		time.Sleep(time.Second)
+		synctest.Wait()
 		if len(app.got) != 1 || app.got[0].GetSummary().GetSeconds() != 30 {
 			t.Errorf("the app is sent %v", app.got)
 		}
