@@ -2,7 +2,9 @@ package recorder
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -12,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/lanternwork/lantern/internal/actor"
+	"github.com/lanternwork/lantern/internal/gateway/admin"
 	"github.com/lanternwork/lantern/internal/room/recording"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/adminpb"
@@ -87,10 +90,15 @@ func (h *hold) send() (*adminpb.Assignment, error) {
 	return answer, nil
 }
 
-// confirm reports until the owner has answered, and returns nil if the hold ends first.
+// confirm reports until the owner has answered, and returns nil if the hold ends first, or if no repeat could mend the report.
 func (h *hold) confirm() *adminpb.Assignment {
 	for {
-		if answer, err := h.send(); err == nil || !sleep(h.held, reportInterval) {
+		answer, err := h.send()
+		if refusal, ok := errors.AsType[*admin.Error](err); ok && refusal.Status == http.StatusBadRequest {
+			h.log.Error("a gateway has refused a report", "error", err)
+			return nil
+		}
+		if err == nil || !sleep(h.held, reportInterval) {
 			return answer
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -113,4 +114,24 @@ func TestLapsesAreReportedOnlyOnceTheUpgradeIsFinished(t *testing.T) {
 			t.Errorf("at version %d the report is %v", at, room.last)
 		}
 	}
+}
+
+// strictGateway refuses every report as malformed.
+type strictGateway struct{}
+
+func (strictGateway) RoundTrip(*http.Request) (*http.Response, error) {
+	return &http.Response{StatusCode: http.StatusBadRequest, Body: io.NopCloser(bytes.NewReader(admin.JSON(&adminpb.Error{Code: "invalid"})))}, nil
+}
+
+func TestAReportThatIsRefusedAsMalformedIsNotRepeatedForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := recorderOf(t, nil, 1).gateways
+		g.transport = strictGateway{}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		newHold(ctx, g, &adminpb.RecorderReport{Id: "id"}).confirm()
+		if ctx.Err() != nil {
+			t.Error("the job keeps its place")
+		}
+	})
 }

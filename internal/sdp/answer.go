@@ -104,16 +104,28 @@ func (at Endpoint) transportLines(clientPassive bool) string {
 }
 
 func (at Endpoint) writeCandidates(t *text) {
-	// The type preferences of RFC 8445 section 5.1.2.2 and RFC 6544 section 4.2.
-	const udpPreference, tcpPreference = 126, 90
+	for _, candidate := range at.candidates(udpPreference) {
+		t.line("a=" + candidate)
+	}
+	t.line("a=end-of-candidates")
+}
+
+// The type preferences of RFC 8445 section 5.1.2.2 and RFC 6544 section 4.2.
+const udpPreference, tcpPreference = 126, 90
+
+// Replacements returns a candidate attribute for each of the endpoint's addresses. They outrank those
+// of any answer, so that libwebrtc changes to them without waiting for its chosen pair to fail.
+func (at Endpoint) Replacements() []string { return at.candidates(udpPreference + 1) }
+
+func (at Endpoint) candidates(preferenceOfUDP int) (all []string) {
 	for i, address := range slices.Concat(at.UDP, at.TCP) {
-		protocol, preference, suffix := "udp", udpPreference, ""
+		protocol, preference, suffix := "udp", preferenceOfUDP, ""
 		if i >= len(at.UDP) {
 			protocol, preference, suffix = "tcp", tcpPreference, " tcptype passive"
 		}
-		t.line(fmt.Sprintf("a=candidate:%d 1 %s %d %s %d typ host%s", i+1, protocol, preference<<24|(0xffff-i)<<8|0xff, address.Addr(), address.Port(), suffix))
+		all = append(all, fmt.Sprintf("candidate:%d 1 %s %d %s %d typ host%s", i+1, protocol, preference<<24|(0xffff-i)<<8|0xff, address.Addr(), address.Port(), suffix))
 	}
-	t.line("a=end-of-candidates")
+	return all
 }
 
 // directions is by whether the server sends, and whether it receives.

@@ -69,7 +69,7 @@ func (x SubscribeFailed_Why) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SubscribeFailed_Why.Descriptor instead.
 func (SubscribeFailed_Why) EnumDescriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{15, 0}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type Leave_Next int32
@@ -118,7 +118,7 @@ func (x Leave_Next) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Leave_Next.Descriptor instead.
 func (Leave_Next) EnumDescriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{21, 0}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type Outcome_Code int32
@@ -176,7 +176,7 @@ func (x Outcome_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_Code.Descriptor instead.
 func (Outcome_Code) EnumDescriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{24, 0}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{25, 0}
 }
 
 type Qualities_Level int32
@@ -228,7 +228,7 @@ func (x Qualities_Level) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Qualities_Level.Descriptor instead.
 func (Qualities_Level) EnumDescriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{30, 0}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{31, 0}
 }
 
 // PackedHello is the parameter join_request of a URL, in base64.
@@ -705,6 +705,7 @@ type ToClient struct {
 	//	*ToClient_Joined
 	//	*ToClient_Answer
 	//	*ToClient_Offer
+	//	*ToClient_Candidate
 	//	*ToClient_Participants
 	//	*ToClient_TrackAdded
 	//	*ToClient_Leave
@@ -788,6 +789,15 @@ func (x *ToClient) GetOffer() *Description {
 	if x != nil {
 		if x, ok := x.Kind.(*ToClient_Offer); ok {
 			return x.Offer
+		}
+	}
+	return nil
+}
+
+func (x *ToClient) GetCandidate() *Candidate {
+	if x != nil {
+		if x, ok := x.Kind.(*ToClient_Candidate); ok {
+			return x.Candidate
 		}
 	}
 	return nil
@@ -980,6 +990,10 @@ type ToClient_Offer struct {
 	Offer *Description `protobuf:"bytes,3,opt,name=offer,proto3,oneof"`
 }
 
+type ToClient_Candidate struct {
+	Candidate *Candidate `protobuf:"bytes,4,opt,name=candidate,proto3,oneof"`
+}
+
 type ToClient_Participants struct {
 	Participants *Participants `protobuf:"bytes,5,opt,name=participants,proto3,oneof"`
 }
@@ -1062,6 +1076,8 @@ func (*ToClient_Answer) isToClient_Kind() {}
 
 func (*ToClient_Offer) isToClient_Kind() {}
 
+func (*ToClient_Candidate) isToClient_Kind() {}
+
 func (*ToClient_Participants) isToClient_Kind() {}
 
 func (*ToClient_TrackAdded) isToClient_Kind() {}
@@ -1100,6 +1116,61 @@ func (*ToClient_TrackWatched) isToClient_Kind() {}
 
 func (*ToClient_SectionsWanted) isToClient_Kind() {}
 
+// Candidate is a further address for a peer connection's present ICE credentials.
+type Candidate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An RTCIceCandidateInit, in JSON.
+	Init string `protobuf:"bytes,1,opt,name=init,proto3" json:"init,omitempty"`
+	// It is for the second peer connection.
+	Subscriber    bool `protobuf:"varint,2,opt,name=subscriber,proto3" json:"subscriber,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Candidate) Reset() {
+	*x = Candidate{}
+	mi := &file_livekitpb_rtc_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Candidate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Candidate) ProtoMessage() {}
+
+func (x *Candidate) ProtoReflect() protoreflect.Message {
+	mi := &file_livekitpb_rtc_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
+func (*Candidate) Descriptor() ([]byte, []int) {
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Candidate) GetInit() string {
+	if x != nil {
+		return x.Init
+	}
+	return ""
+}
+
+func (x *Candidate) GetSubscriber() bool {
+	if x != nil {
+		return x.Subscriber
+	}
+	return false
+}
+
 type Joined struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Room              *Room                  `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
@@ -1120,7 +1191,7 @@ type Joined struct {
 
 func (x *Joined) Reset() {
 	*x = Joined{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[4]
+	mi := &file_livekitpb_rtc_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1203,7 @@ func (x *Joined) String() string {
 func (*Joined) ProtoMessage() {}
 
 func (x *Joined) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[4]
+	mi := &file_livekitpb_rtc_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1216,7 @@ func (x *Joined) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Joined.ProtoReflect.Descriptor instead.
 func (*Joined) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{4}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Joined) GetRoom() *Room {
@@ -1237,7 +1308,7 @@ type Resumed struct {
 
 func (x *Resumed) Reset() {
 	*x = Resumed{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[5]
+	mi := &file_livekitpb_rtc_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1320,7 @@ func (x *Resumed) String() string {
 func (*Resumed) ProtoMessage() {}
 
 func (x *Resumed) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[5]
+	mi := &file_livekitpb_rtc_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1333,7 @@ func (x *Resumed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resumed.ProtoReflect.Descriptor instead.
 func (*Resumed) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{5}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Resumed) GetIceServers() []*IceServer {
@@ -1297,7 +1368,7 @@ type Server struct {
 
 func (x *Server) Reset() {
 	*x = Server{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[6]
+	mi := &file_livekitpb_rtc_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1380,7 @@ func (x *Server) String() string {
 func (*Server) ProtoMessage() {}
 
 func (x *Server) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[6]
+	mi := &file_livekitpb_rtc_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1393,7 @@ func (x *Server) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Server.ProtoReflect.Descriptor instead.
 func (*Server) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{6}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Server) GetVersion() string {
@@ -1357,7 +1428,7 @@ type IceServer struct {
 
 func (x *IceServer) Reset() {
 	*x = IceServer{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[7]
+	mi := &file_livekitpb_rtc_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1440,7 @@ func (x *IceServer) String() string {
 func (*IceServer) ProtoMessage() {}
 
 func (x *IceServer) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[7]
+	mi := &file_livekitpb_rtc_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1453,7 @@ func (x *IceServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IceServer.ProtoReflect.Descriptor instead.
 func (*IceServer) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{7}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IceServer) GetUrls() []string {
@@ -1420,7 +1491,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[8]
+	mi := &file_livekitpb_rtc_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1503,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[8]
+	mi := &file_livekitpb_rtc_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1516,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{8}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Description) GetType() string {
@@ -1487,7 +1558,7 @@ type SectionsWanted struct {
 
 func (x *SectionsWanted) Reset() {
 	*x = SectionsWanted{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[9]
+	mi := &file_livekitpb_rtc_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1570,7 @@ func (x *SectionsWanted) String() string {
 func (*SectionsWanted) ProtoMessage() {}
 
 func (x *SectionsWanted) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[9]
+	mi := &file_livekitpb_rtc_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1583,7 @@ func (x *SectionsWanted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SectionsWanted.ProtoReflect.Descriptor instead.
 func (*SectionsWanted) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{9}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SectionsWanted) GetAudio() uint32 {
@@ -1553,7 +1624,7 @@ type AddTrack struct {
 
 func (x *AddTrack) Reset() {
 	*x = AddTrack{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[10]
+	mi := &file_livekitpb_rtc_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1636,7 @@ func (x *AddTrack) String() string {
 func (*AddTrack) ProtoMessage() {}
 
 func (x *AddTrack) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[10]
+	mi := &file_livekitpb_rtc_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1649,7 @@ func (x *AddTrack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddTrack.ProtoReflect.Descriptor instead.
 func (*AddTrack) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{10}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AddTrack) GetCid() string {
@@ -1689,7 +1760,7 @@ type TrackAdded struct {
 
 func (x *TrackAdded) Reset() {
 	*x = TrackAdded{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[11]
+	mi := &file_livekitpb_rtc_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1772,7 @@ func (x *TrackAdded) String() string {
 func (*TrackAdded) ProtoMessage() {}
 
 func (x *TrackAdded) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[11]
+	mi := &file_livekitpb_rtc_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1785,7 @@ func (x *TrackAdded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackAdded.ProtoReflect.Descriptor instead.
 func (*TrackAdded) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{11}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TrackAdded) GetCid() string {
@@ -1740,7 +1811,7 @@ type TrackRef struct {
 
 func (x *TrackRef) Reset() {
 	*x = TrackRef{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[12]
+	mi := &file_livekitpb_rtc_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1823,7 @@ func (x *TrackRef) String() string {
 func (*TrackRef) ProtoMessage() {}
 
 func (x *TrackRef) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[12]
+	mi := &file_livekitpb_rtc_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1836,7 @@ func (x *TrackRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackRef.ProtoReflect.Descriptor instead.
 func (*TrackRef) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{12}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TrackRef) GetSid() string {
@@ -1785,7 +1856,7 @@ type Mute struct {
 
 func (x *Mute) Reset() {
 	*x = Mute{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[13]
+	mi := &file_livekitpb_rtc_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1868,7 @@ func (x *Mute) String() string {
 func (*Mute) ProtoMessage() {}
 
 func (x *Mute) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[13]
+	mi := &file_livekitpb_rtc_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1881,7 @@ func (x *Mute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mute.ProtoReflect.Descriptor instead.
 func (*Mute) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{13}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Mute) GetSid() string {
@@ -1838,7 +1909,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[14]
+	mi := &file_livekitpb_rtc_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1921,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[14]
+	mi := &file_livekitpb_rtc_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1934,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{14}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Subscribe) GetSids() []string {
@@ -1897,7 +1968,7 @@ type SubscribeFailed struct {
 
 func (x *SubscribeFailed) Reset() {
 	*x = SubscribeFailed{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[15]
+	mi := &file_livekitpb_rtc_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +1980,7 @@ func (x *SubscribeFailed) String() string {
 func (*SubscribeFailed) ProtoMessage() {}
 
 func (x *SubscribeFailed) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[15]
+	mi := &file_livekitpb_rtc_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +1993,7 @@ func (x *SubscribeFailed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeFailed.ProtoReflect.Descriptor instead.
 func (*SubscribeFailed) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{15}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SubscribeFailed) GetSid() string {
@@ -1953,7 +2024,7 @@ type TrackSettings struct {
 
 func (x *TrackSettings) Reset() {
 	*x = TrackSettings{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[16]
+	mi := &file_livekitpb_rtc_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2036,7 @@ func (x *TrackSettings) String() string {
 func (*TrackSettings) ProtoMessage() {}
 
 func (x *TrackSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[16]
+	mi := &file_livekitpb_rtc_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2049,7 @@ func (x *TrackSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrackSettings.ProtoReflect.Descriptor instead.
 func (*TrackSettings) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{16}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TrackSettings) GetSids() []string {
@@ -2027,7 +2098,7 @@ type Audience struct {
 
 func (x *Audience) Reset() {
 	*x = Audience{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[17]
+	mi := &file_livekitpb_rtc_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2110,7 @@ func (x *Audience) String() string {
 func (*Audience) ProtoMessage() {}
 
 func (x *Audience) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[17]
+	mi := &file_livekitpb_rtc_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2123,7 @@ func (x *Audience) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audience.ProtoReflect.Descriptor instead.
 func (*Audience) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{17}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Audience) GetEverybody() bool {
@@ -2081,7 +2152,7 @@ type Allowed struct {
 
 func (x *Allowed) Reset() {
 	*x = Allowed{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[18]
+	mi := &file_livekitpb_rtc_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2164,7 @@ func (x *Allowed) String() string {
 func (*Allowed) ProtoMessage() {}
 
 func (x *Allowed) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[18]
+	mi := &file_livekitpb_rtc_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2177,7 @@ func (x *Allowed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowed.ProtoReflect.Descriptor instead.
 func (*Allowed) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{18}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Allowed) GetParticipantSid() string {
@@ -2142,7 +2213,7 @@ type Sync struct {
 
 func (x *Sync) Reset() {
 	*x = Sync{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[19]
+	mi := &file_livekitpb_rtc_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2225,7 @@ func (x *Sync) String() string {
 func (*Sync) ProtoMessage() {}
 
 func (x *Sync) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[19]
+	mi := &file_livekitpb_rtc_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2238,7 @@ func (x *Sync) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sync.ProtoReflect.Descriptor instead.
 func (*Sync) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{19}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Sync) GetSubscribe() *Subscribe {
@@ -2204,7 +2275,7 @@ type Simulate struct {
 
 func (x *Simulate) Reset() {
 	*x = Simulate{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[20]
+	mi := &file_livekitpb_rtc_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2287,7 @@ func (x *Simulate) String() string {
 func (*Simulate) ProtoMessage() {}
 
 func (x *Simulate) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[20]
+	mi := &file_livekitpb_rtc_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2300,7 @@ func (x *Simulate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Simulate.ProtoReflect.Descriptor instead.
 func (*Simulate) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{20}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Simulate) GetNodeFailure() bool {
@@ -2272,7 +2343,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[21]
+	mi := &file_livekitpb_rtc_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2355,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[21]
+	mi := &file_livekitpb_rtc_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2368,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{21}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Leave) GetRejoin() bool {
@@ -2334,7 +2405,7 @@ type UpdateSelf struct {
 
 func (x *UpdateSelf) Reset() {
 	*x = UpdateSelf{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[22]
+	mi := &file_livekitpb_rtc_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2417,7 @@ func (x *UpdateSelf) String() string {
 func (*UpdateSelf) ProtoMessage() {}
 
 func (x *UpdateSelf) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[22]
+	mi := &file_livekitpb_rtc_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2430,7 @@ func (x *UpdateSelf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSelf.ProtoReflect.Descriptor instead.
 func (*UpdateSelf) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{22}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UpdateSelf) GetMetadata() string {
@@ -2399,7 +2470,7 @@ type Numbered struct {
 
 func (x *Numbered) Reset() {
 	*x = Numbered{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[23]
+	mi := &file_livekitpb_rtc_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2482,7 @@ func (x *Numbered) String() string {
 func (*Numbered) ProtoMessage() {}
 
 func (x *Numbered) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[23]
+	mi := &file_livekitpb_rtc_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2495,7 @@ func (x *Numbered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Numbered.ProtoReflect.Descriptor instead.
 func (*Numbered) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{23}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Numbered) GetRequest() uint32 {
@@ -2451,7 +2522,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[24]
+	mi := &file_livekitpb_rtc_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2534,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[24]
+	mi := &file_livekitpb_rtc_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2547,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{24}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Outcome) GetRequest() uint32 {
@@ -2551,7 +2622,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[25]
+	mi := &file_livekitpb_rtc_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2563,7 +2634,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[25]
+	mi := &file_livekitpb_rtc_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2576,7 +2647,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{25}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Ping) GetTimeMs() int64 {
@@ -2603,7 +2674,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[26]
+	mi := &file_livekitpb_rtc_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2686,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[26]
+	mi := &file_livekitpb_rtc_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2699,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{26}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Pong) GetPingTimeMs() int64 {
@@ -2654,7 +2725,7 @@ type Participants struct {
 
 func (x *Participants) Reset() {
 	*x = Participants{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[27]
+	mi := &file_livekitpb_rtc_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2737,7 @@ func (x *Participants) String() string {
 func (*Participants) ProtoMessage() {}
 
 func (x *Participants) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[27]
+	mi := &file_livekitpb_rtc_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2750,7 @@ func (x *Participants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Participants.ProtoReflect.Descriptor instead.
 func (*Participants) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{27}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Participants) GetChanged() []*ParticipantInfo {
@@ -2698,7 +2769,7 @@ type RoomChanged struct {
 
 func (x *RoomChanged) Reset() {
 	*x = RoomChanged{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[28]
+	mi := &file_livekitpb_rtc_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2781,7 @@ func (x *RoomChanged) String() string {
 func (*RoomChanged) ProtoMessage() {}
 
 func (x *RoomChanged) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[28]
+	mi := &file_livekitpb_rtc_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2794,7 @@ func (x *RoomChanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomChanged.ProtoReflect.Descriptor instead.
 func (*RoomChanged) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{28}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RoomChanged) GetRoom() *Room {
@@ -2742,7 +2813,7 @@ type Speakers struct {
 
 func (x *Speakers) Reset() {
 	*x = Speakers{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[29]
+	mi := &file_livekitpb_rtc_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2754,7 +2825,7 @@ func (x *Speakers) String() string {
 func (*Speakers) ProtoMessage() {}
 
 func (x *Speakers) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[29]
+	mi := &file_livekitpb_rtc_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2767,7 +2838,7 @@ func (x *Speakers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Speakers.ProtoReflect.Descriptor instead.
 func (*Speakers) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{29}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Speakers) GetChanged() []*Speakers_Speaker {
@@ -2786,7 +2857,7 @@ type Qualities struct {
 
 func (x *Qualities) Reset() {
 	*x = Qualities{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[30]
+	mi := &file_livekitpb_rtc_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2798,7 +2869,7 @@ func (x *Qualities) String() string {
 func (*Qualities) ProtoMessage() {}
 
 func (x *Qualities) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[30]
+	mi := &file_livekitpb_rtc_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2811,7 +2882,7 @@ func (x *Qualities) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Qualities.ProtoReflect.Descriptor instead.
 func (*Qualities) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{30}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Qualities) GetChanged() []*Qualities_Quality {
@@ -2830,7 +2901,7 @@ type Pauses struct {
 
 func (x *Pauses) Reset() {
 	*x = Pauses{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[31]
+	mi := &file_livekitpb_rtc_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +2913,7 @@ func (x *Pauses) String() string {
 func (*Pauses) ProtoMessage() {}
 
 func (x *Pauses) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[31]
+	mi := &file_livekitpb_rtc_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +2926,7 @@ func (x *Pauses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pauses.ProtoReflect.Descriptor instead.
 func (*Pauses) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{31}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Pauses) GetChanged() []*Pauses_Pause {
@@ -2877,7 +2948,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[32]
+	mi := &file_livekitpb_rtc_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +2960,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[32]
+	mi := &file_livekitpb_rtc_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +2973,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{32}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Demand) GetTrackSid() string {
@@ -2945,7 +3016,7 @@ type Hello_Client struct {
 
 func (x *Hello_Client) Reset() {
 	*x = Hello_Client{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[33]
+	mi := &file_livekitpb_rtc_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2957,7 +3028,7 @@ func (x *Hello_Client) String() string {
 func (*Hello_Client) ProtoMessage() {}
 
 func (x *Hello_Client) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[33]
+	mi := &file_livekitpb_rtc_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3059,7 +3130,7 @@ type Hello_Settings struct {
 
 func (x *Hello_Settings) Reset() {
 	*x = Hello_Settings{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[34]
+	mi := &file_livekitpb_rtc_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3071,7 +3142,7 @@ func (x *Hello_Settings) String() string {
 func (*Hello_Settings) ProtoMessage() {}
 
 func (x *Hello_Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[34]
+	mi := &file_livekitpb_rtc_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3104,7 +3175,7 @@ type AddTrack_Encoding struct {
 
 func (x *AddTrack_Encoding) Reset() {
 	*x = AddTrack_Encoding{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[37]
+	mi := &file_livekitpb_rtc_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3116,7 +3187,7 @@ func (x *AddTrack_Encoding) String() string {
 func (*AddTrack_Encoding) ProtoMessage() {}
 
 func (x *AddTrack_Encoding) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[37]
+	mi := &file_livekitpb_rtc_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3129,7 +3200,7 @@ func (x *AddTrack_Encoding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddTrack_Encoding.ProtoReflect.Descriptor instead.
 func (*AddTrack_Encoding) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{10, 0}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *AddTrack_Encoding) GetCodec() string {
@@ -3155,7 +3226,7 @@ type Subscribe_Group struct {
 
 func (x *Subscribe_Group) Reset() {
 	*x = Subscribe_Group{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[38]
+	mi := &file_livekitpb_rtc_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3238,7 @@ func (x *Subscribe_Group) String() string {
 func (*Subscribe_Group) ProtoMessage() {}
 
 func (x *Subscribe_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[38]
+	mi := &file_livekitpb_rtc_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,7 +3251,7 @@ func (x *Subscribe_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe_Group.ProtoReflect.Descriptor instead.
 func (*Subscribe_Group) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{14, 0}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *Subscribe_Group) GetSids() []string {
@@ -3203,7 +3274,7 @@ type Audience_Viewer struct {
 
 func (x *Audience_Viewer) Reset() {
 	*x = Audience_Viewer{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[39]
+	mi := &file_livekitpb_rtc_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3286,7 @@ func (x *Audience_Viewer) String() string {
 func (*Audience_Viewer) ProtoMessage() {}
 
 func (x *Audience_Viewer) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[39]
+	mi := &file_livekitpb_rtc_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3299,7 @@ func (x *Audience_Viewer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audience_Viewer.ProtoReflect.Descriptor instead.
 func (*Audience_Viewer) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{17, 0}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Audience_Viewer) GetParticipantSid() string {
@@ -3269,7 +3340,7 @@ type Sync_Received struct {
 
 func (x *Sync_Received) Reset() {
 	*x = Sync_Received{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[40]
+	mi := &file_livekitpb_rtc_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3281,7 +3352,7 @@ func (x *Sync_Received) String() string {
 func (*Sync_Received) ProtoMessage() {}
 
 func (x *Sync_Received) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[40]
+	mi := &file_livekitpb_rtc_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3294,7 +3365,7 @@ func (x *Sync_Received) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sync_Received.ProtoReflect.Descriptor instead.
 func (*Sync_Received) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{19, 0}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *Sync_Received) GetSequence() uint32 {
@@ -3315,7 +3386,7 @@ type Speakers_Speaker struct {
 
 func (x *Speakers_Speaker) Reset() {
 	*x = Speakers_Speaker{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[42]
+	mi := &file_livekitpb_rtc_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3327,7 +3398,7 @@ func (x *Speakers_Speaker) String() string {
 func (*Speakers_Speaker) ProtoMessage() {}
 
 func (x *Speakers_Speaker) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[42]
+	mi := &file_livekitpb_rtc_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3340,7 +3411,7 @@ func (x *Speakers_Speaker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Speakers_Speaker.ProtoReflect.Descriptor instead.
 func (*Speakers_Speaker) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{29, 0}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *Speakers_Speaker) GetParticipantSid() string {
@@ -3376,7 +3447,7 @@ type Qualities_Quality struct {
 
 func (x *Qualities_Quality) Reset() {
 	*x = Qualities_Quality{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[43]
+	mi := &file_livekitpb_rtc_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3388,7 +3459,7 @@ func (x *Qualities_Quality) String() string {
 func (*Qualities_Quality) ProtoMessage() {}
 
 func (x *Qualities_Quality) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[43]
+	mi := &file_livekitpb_rtc_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3401,7 +3472,7 @@ func (x *Qualities_Quality) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Qualities_Quality.ProtoReflect.Descriptor instead.
 func (*Qualities_Quality) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{30, 0}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{31, 0}
 }
 
 func (x *Qualities_Quality) GetParticipantSid() string {
@@ -3436,7 +3507,7 @@ type Pauses_Pause struct {
 
 func (x *Pauses_Pause) Reset() {
 	*x = Pauses_Pause{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[44]
+	mi := &file_livekitpb_rtc_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3448,7 +3519,7 @@ func (x *Pauses_Pause) String() string {
 func (*Pauses_Pause) ProtoMessage() {}
 
 func (x *Pauses_Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[44]
+	mi := &file_livekitpb_rtc_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3461,7 +3532,7 @@ func (x *Pauses_Pause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pauses_Pause.ProtoReflect.Descriptor instead.
 func (*Pauses_Pause) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{31, 0}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{32, 0}
 }
 
 func (x *Pauses_Pause) GetParticipantSid() string {
@@ -3495,7 +3566,7 @@ type Demand_Layer struct {
 
 func (x *Demand_Layer) Reset() {
 	*x = Demand_Layer{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[45]
+	mi := &file_livekitpb_rtc_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3507,7 +3578,7 @@ func (x *Demand_Layer) String() string {
 func (*Demand_Layer) ProtoMessage() {}
 
 func (x *Demand_Layer) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[45]
+	mi := &file_livekitpb_rtc_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3520,7 +3591,7 @@ func (x *Demand_Layer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand_Layer.ProtoReflect.Descriptor instead.
 func (*Demand_Layer) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{32, 0}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{33, 0}
 }
 
 func (x *Demand_Layer) GetQuality() VideoQuality {
@@ -3547,7 +3618,7 @@ type Demand_OfCodec struct {
 
 func (x *Demand_OfCodec) Reset() {
 	*x = Demand_OfCodec{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[46]
+	mi := &file_livekitpb_rtc_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3559,7 +3630,7 @@ func (x *Demand_OfCodec) String() string {
 func (*Demand_OfCodec) ProtoMessage() {}
 
 func (x *Demand_OfCodec) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[46]
+	mi := &file_livekitpb_rtc_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3572,7 +3643,7 @@ func (x *Demand_OfCodec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand_OfCodec.ProtoReflect.Descriptor instead.
 func (*Demand_OfCodec) Descriptor() ([]byte, []int) {
-	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{32, 1}
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{33, 1}
 }
 
 func (x *Demand_OfCodec) GetCodec() string {
@@ -3649,11 +3720,12 @@ const file_livekitpb_rtc_proto_rawDesc = "" +
 	"\n" +
 	"store_blob\x18\x16 \x01(\v2\x19.lantern.livekit.NumberedH\x00R\tstoreBlob\x126\n" +
 	"\bget_blob\x18\x17 \x01(\v2\x19.lantern.livekit.NumberedH\x00R\agetBlobB\x06\n" +
-	"\x04kind\"\xc3\t\n" +
+	"\x04kind\"\xff\t\n" +
 	"\bToClient\x121\n" +
 	"\x06joined\x18\x01 \x01(\v2\x17.lantern.livekit.JoinedH\x00R\x06joined\x126\n" +
 	"\x06answer\x18\x02 \x01(\v2\x1c.lantern.livekit.DescriptionH\x00R\x06answer\x124\n" +
-	"\x05offer\x18\x03 \x01(\v2\x1c.lantern.livekit.DescriptionH\x00R\x05offer\x12C\n" +
+	"\x05offer\x18\x03 \x01(\v2\x1c.lantern.livekit.DescriptionH\x00R\x05offer\x12:\n" +
+	"\tcandidate\x18\x04 \x01(\v2\x1a.lantern.livekit.CandidateH\x00R\tcandidate\x12C\n" +
 	"\fparticipants\x18\x05 \x01(\v2\x1d.lantern.livekit.ParticipantsH\x00R\fparticipants\x12>\n" +
 	"\vtrack_added\x18\x06 \x01(\v2\x1b.lantern.livekit.TrackAddedH\x00R\n" +
 	"trackAdded\x12.\n" +
@@ -3676,7 +3748,12 @@ const file_livekitpb_rtc_proto_rawDesc = "" +
 	"\aoutcome\x18\x16 \x01(\v2\x18.lantern.livekit.OutcomeH\x00R\aoutcome\x12@\n" +
 	"\rtrack_watched\x18\x17 \x01(\v2\x19.lantern.livekit.TrackRefH\x00R\ftrackWatched\x12J\n" +
 	"\x0fsections_wanted\x18\x19 \x01(\v2\x1f.lantern.livekit.SectionsWantedH\x00R\x0esectionsWantedB\x06\n" +
-	"\x04kind\"\x97\x04\n" +
+	"\x04kind\"?\n" +
+	"\tCandidate\x12\x12\n" +
+	"\x04init\x18\x01 \x01(\tR\x04init\x12\x1e\n" +
+	"\n" +
+	"subscriber\x18\x02 \x01(\bR\n" +
+	"subscriber\"\x97\x04\n" +
 	"\x06Joined\x12)\n" +
 	"\x04room\x18\x01 \x01(\v2\x15.lantern.livekit.RoomR\x04room\x124\n" +
 	"\x04self\x18\x02 \x01(\v2 .lantern.livekit.ParticipantInfoR\x04self\x128\n" +
@@ -3891,7 +3968,7 @@ func file_livekitpb_rtc_proto_rawDescGZIP() []byte {
 }
 
 var file_livekitpb_rtc_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_livekitpb_rtc_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_livekitpb_rtc_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_livekitpb_rtc_proto_goTypes = []any{
 	(SubscribeFailed_Why)(0),  // 0: lantern.livekit.SubscribeFailed.Why
 	(Leave_Next)(0),           // 1: lantern.livekit.Leave.Next
@@ -3901,141 +3978,143 @@ var file_livekitpb_rtc_proto_goTypes = []any{
 	(*Hello)(nil),             // 5: lantern.livekit.Hello
 	(*FromClient)(nil),        // 6: lantern.livekit.FromClient
 	(*ToClient)(nil),          // 7: lantern.livekit.ToClient
-	(*Joined)(nil),            // 8: lantern.livekit.Joined
-	(*Resumed)(nil),           // 9: lantern.livekit.Resumed
-	(*Server)(nil),            // 10: lantern.livekit.Server
-	(*IceServer)(nil),         // 11: lantern.livekit.IceServer
-	(*Description)(nil),       // 12: lantern.livekit.Description
-	(*SectionsWanted)(nil),    // 13: lantern.livekit.SectionsWanted
-	(*AddTrack)(nil),          // 14: lantern.livekit.AddTrack
-	(*TrackAdded)(nil),        // 15: lantern.livekit.TrackAdded
-	(*TrackRef)(nil),          // 16: lantern.livekit.TrackRef
-	(*Mute)(nil),              // 17: lantern.livekit.Mute
-	(*Subscribe)(nil),         // 18: lantern.livekit.Subscribe
-	(*SubscribeFailed)(nil),   // 19: lantern.livekit.SubscribeFailed
-	(*TrackSettings)(nil),     // 20: lantern.livekit.TrackSettings
-	(*Audience)(nil),          // 21: lantern.livekit.Audience
-	(*Allowed)(nil),           // 22: lantern.livekit.Allowed
-	(*Sync)(nil),              // 23: lantern.livekit.Sync
-	(*Simulate)(nil),          // 24: lantern.livekit.Simulate
-	(*Leave)(nil),             // 25: lantern.livekit.Leave
-	(*UpdateSelf)(nil),        // 26: lantern.livekit.UpdateSelf
-	(*Numbered)(nil),          // 27: lantern.livekit.Numbered
-	(*Outcome)(nil),           // 28: lantern.livekit.Outcome
-	(*Ping)(nil),              // 29: lantern.livekit.Ping
-	(*Pong)(nil),              // 30: lantern.livekit.Pong
-	(*Participants)(nil),      // 31: lantern.livekit.Participants
-	(*RoomChanged)(nil),       // 32: lantern.livekit.RoomChanged
-	(*Speakers)(nil),          // 33: lantern.livekit.Speakers
-	(*Qualities)(nil),         // 34: lantern.livekit.Qualities
-	(*Pauses)(nil),            // 35: lantern.livekit.Pauses
-	(*Demand)(nil),            // 36: lantern.livekit.Demand
-	(*Hello_Client)(nil),      // 37: lantern.livekit.Hello.Client
-	(*Hello_Settings)(nil),    // 38: lantern.livekit.Hello.Settings
-	nil,                       // 39: lantern.livekit.Hello.AttributesEntry
-	nil,                       // 40: lantern.livekit.Description.TrackSidsByMidEntry
-	(*AddTrack_Encoding)(nil), // 41: lantern.livekit.AddTrack.Encoding
-	(*Subscribe_Group)(nil),   // 42: lantern.livekit.Subscribe.Group
-	(*Audience_Viewer)(nil),   // 43: lantern.livekit.Audience.Viewer
-	(*Sync_Received)(nil),     // 44: lantern.livekit.Sync.Received
-	nil,                       // 45: lantern.livekit.UpdateSelf.AttributesEntry
-	(*Speakers_Speaker)(nil),  // 46: lantern.livekit.Speakers.Speaker
-	(*Qualities_Quality)(nil), // 47: lantern.livekit.Qualities.Quality
-	(*Pauses_Pause)(nil),      // 48: lantern.livekit.Pauses.Pause
-	(*Demand_Layer)(nil),      // 49: lantern.livekit.Demand.Layer
-	(*Demand_OfCodec)(nil),    // 50: lantern.livekit.Demand.OfCodec
-	(*Room)(nil),              // 51: lantern.livekit.Room
-	(*ParticipantInfo)(nil),   // 52: lantern.livekit.ParticipantInfo
-	(*Codec)(nil),             // 53: lantern.livekit.Codec
-	(TrackType)(0),            // 54: lantern.livekit.TrackType
-	(TrackSource)(0),          // 55: lantern.livekit.TrackSource
-	(*VideoLayer)(nil),        // 56: lantern.livekit.VideoLayer
-	(*TrackInfo)(nil),         // 57: lantern.livekit.TrackInfo
-	(VideoQuality)(0),         // 58: lantern.livekit.VideoQuality
-	(DisconnectReason)(0),     // 59: lantern.livekit.DisconnectReason
+	(*Candidate)(nil),         // 8: lantern.livekit.Candidate
+	(*Joined)(nil),            // 9: lantern.livekit.Joined
+	(*Resumed)(nil),           // 10: lantern.livekit.Resumed
+	(*Server)(nil),            // 11: lantern.livekit.Server
+	(*IceServer)(nil),         // 12: lantern.livekit.IceServer
+	(*Description)(nil),       // 13: lantern.livekit.Description
+	(*SectionsWanted)(nil),    // 14: lantern.livekit.SectionsWanted
+	(*AddTrack)(nil),          // 15: lantern.livekit.AddTrack
+	(*TrackAdded)(nil),        // 16: lantern.livekit.TrackAdded
+	(*TrackRef)(nil),          // 17: lantern.livekit.TrackRef
+	(*Mute)(nil),              // 18: lantern.livekit.Mute
+	(*Subscribe)(nil),         // 19: lantern.livekit.Subscribe
+	(*SubscribeFailed)(nil),   // 20: lantern.livekit.SubscribeFailed
+	(*TrackSettings)(nil),     // 21: lantern.livekit.TrackSettings
+	(*Audience)(nil),          // 22: lantern.livekit.Audience
+	(*Allowed)(nil),           // 23: lantern.livekit.Allowed
+	(*Sync)(nil),              // 24: lantern.livekit.Sync
+	(*Simulate)(nil),          // 25: lantern.livekit.Simulate
+	(*Leave)(nil),             // 26: lantern.livekit.Leave
+	(*UpdateSelf)(nil),        // 27: lantern.livekit.UpdateSelf
+	(*Numbered)(nil),          // 28: lantern.livekit.Numbered
+	(*Outcome)(nil),           // 29: lantern.livekit.Outcome
+	(*Ping)(nil),              // 30: lantern.livekit.Ping
+	(*Pong)(nil),              // 31: lantern.livekit.Pong
+	(*Participants)(nil),      // 32: lantern.livekit.Participants
+	(*RoomChanged)(nil),       // 33: lantern.livekit.RoomChanged
+	(*Speakers)(nil),          // 34: lantern.livekit.Speakers
+	(*Qualities)(nil),         // 35: lantern.livekit.Qualities
+	(*Pauses)(nil),            // 36: lantern.livekit.Pauses
+	(*Demand)(nil),            // 37: lantern.livekit.Demand
+	(*Hello_Client)(nil),      // 38: lantern.livekit.Hello.Client
+	(*Hello_Settings)(nil),    // 39: lantern.livekit.Hello.Settings
+	nil,                       // 40: lantern.livekit.Hello.AttributesEntry
+	nil,                       // 41: lantern.livekit.Description.TrackSidsByMidEntry
+	(*AddTrack_Encoding)(nil), // 42: lantern.livekit.AddTrack.Encoding
+	(*Subscribe_Group)(nil),   // 43: lantern.livekit.Subscribe.Group
+	(*Audience_Viewer)(nil),   // 44: lantern.livekit.Audience.Viewer
+	(*Sync_Received)(nil),     // 45: lantern.livekit.Sync.Received
+	nil,                       // 46: lantern.livekit.UpdateSelf.AttributesEntry
+	(*Speakers_Speaker)(nil),  // 47: lantern.livekit.Speakers.Speaker
+	(*Qualities_Quality)(nil), // 48: lantern.livekit.Qualities.Quality
+	(*Pauses_Pause)(nil),      // 49: lantern.livekit.Pauses.Pause
+	(*Demand_Layer)(nil),      // 50: lantern.livekit.Demand.Layer
+	(*Demand_OfCodec)(nil),    // 51: lantern.livekit.Demand.OfCodec
+	(*Room)(nil),              // 52: lantern.livekit.Room
+	(*ParticipantInfo)(nil),   // 53: lantern.livekit.ParticipantInfo
+	(*Codec)(nil),             // 54: lantern.livekit.Codec
+	(TrackType)(0),            // 55: lantern.livekit.TrackType
+	(TrackSource)(0),          // 56: lantern.livekit.TrackSource
+	(*VideoLayer)(nil),        // 57: lantern.livekit.VideoLayer
+	(*TrackInfo)(nil),         // 58: lantern.livekit.TrackInfo
+	(VideoQuality)(0),         // 59: lantern.livekit.VideoQuality
+	(DisconnectReason)(0),     // 60: lantern.livekit.DisconnectReason
 }
 var file_livekitpb_rtc_proto_depIdxs = []int32{
-	37, // 0: lantern.livekit.Hello.client:type_name -> lantern.livekit.Hello.Client
-	38, // 1: lantern.livekit.Hello.settings:type_name -> lantern.livekit.Hello.Settings
-	39, // 2: lantern.livekit.Hello.attributes:type_name -> lantern.livekit.Hello.AttributesEntry
-	14, // 3: lantern.livekit.Hello.tracks:type_name -> lantern.livekit.AddTrack
-	12, // 4: lantern.livekit.Hello.offer:type_name -> lantern.livekit.Description
-	23, // 5: lantern.livekit.Hello.sync:type_name -> lantern.livekit.Sync
-	12, // 6: lantern.livekit.FromClient.offer:type_name -> lantern.livekit.Description
-	12, // 7: lantern.livekit.FromClient.answer:type_name -> lantern.livekit.Description
-	14, // 8: lantern.livekit.FromClient.add_track:type_name -> lantern.livekit.AddTrack
-	17, // 9: lantern.livekit.FromClient.mute:type_name -> lantern.livekit.Mute
-	18, // 10: lantern.livekit.FromClient.subscribe:type_name -> lantern.livekit.Subscribe
-	20, // 11: lantern.livekit.FromClient.track_settings:type_name -> lantern.livekit.TrackSettings
-	25, // 12: lantern.livekit.FromClient.leave:type_name -> lantern.livekit.Leave
-	21, // 13: lantern.livekit.FromClient.audience:type_name -> lantern.livekit.Audience
-	23, // 14: lantern.livekit.FromClient.sync:type_name -> lantern.livekit.Sync
-	24, // 15: lantern.livekit.FromClient.simulate:type_name -> lantern.livekit.Simulate
-	26, // 16: lantern.livekit.FromClient.update_self:type_name -> lantern.livekit.UpdateSelf
-	29, // 17: lantern.livekit.FromClient.ping:type_name -> lantern.livekit.Ping
-	27, // 18: lantern.livekit.FromClient.store_blob:type_name -> lantern.livekit.Numbered
-	27, // 19: lantern.livekit.FromClient.get_blob:type_name -> lantern.livekit.Numbered
-	8,  // 20: lantern.livekit.ToClient.joined:type_name -> lantern.livekit.Joined
-	12, // 21: lantern.livekit.ToClient.answer:type_name -> lantern.livekit.Description
-	12, // 22: lantern.livekit.ToClient.offer:type_name -> lantern.livekit.Description
-	31, // 23: lantern.livekit.ToClient.participants:type_name -> lantern.livekit.Participants
-	15, // 24: lantern.livekit.ToClient.track_added:type_name -> lantern.livekit.TrackAdded
-	25, // 25: lantern.livekit.ToClient.leave:type_name -> lantern.livekit.Leave
-	17, // 26: lantern.livekit.ToClient.mute:type_name -> lantern.livekit.Mute
-	33, // 27: lantern.livekit.ToClient.speakers:type_name -> lantern.livekit.Speakers
-	32, // 28: lantern.livekit.ToClient.room:type_name -> lantern.livekit.RoomChanged
-	34, // 29: lantern.livekit.ToClient.qualities:type_name -> lantern.livekit.Qualities
-	35, // 30: lantern.livekit.ToClient.pauses:type_name -> lantern.livekit.Pauses
-	36, // 31: lantern.livekit.ToClient.demand:type_name -> lantern.livekit.Demand
-	22, // 32: lantern.livekit.ToClient.allowed:type_name -> lantern.livekit.Allowed
-	16, // 33: lantern.livekit.ToClient.track_ended:type_name -> lantern.livekit.TrackRef
-	9,  // 34: lantern.livekit.ToClient.resumed:type_name -> lantern.livekit.Resumed
-	30, // 35: lantern.livekit.ToClient.pong:type_name -> lantern.livekit.Pong
-	19, // 36: lantern.livekit.ToClient.subscribe_failed:type_name -> lantern.livekit.SubscribeFailed
-	28, // 37: lantern.livekit.ToClient.outcome:type_name -> lantern.livekit.Outcome
-	16, // 38: lantern.livekit.ToClient.track_watched:type_name -> lantern.livekit.TrackRef
-	13, // 39: lantern.livekit.ToClient.sections_wanted:type_name -> lantern.livekit.SectionsWanted
-	51, // 40: lantern.livekit.Joined.room:type_name -> lantern.livekit.Room
-	52, // 41: lantern.livekit.Joined.self:type_name -> lantern.livekit.ParticipantInfo
-	52, // 42: lantern.livekit.Joined.others:type_name -> lantern.livekit.ParticipantInfo
-	11, // 43: lantern.livekit.Joined.ice_servers:type_name -> lantern.livekit.IceServer
-	10, // 44: lantern.livekit.Joined.server:type_name -> lantern.livekit.Server
-	53, // 45: lantern.livekit.Joined.publish_codecs:type_name -> lantern.livekit.Codec
-	11, // 46: lantern.livekit.Resumed.ice_servers:type_name -> lantern.livekit.IceServer
-	10, // 47: lantern.livekit.Resumed.server:type_name -> lantern.livekit.Server
-	40, // 48: lantern.livekit.Description.track_sids_by_mid:type_name -> lantern.livekit.Description.TrackSidsByMidEntry
-	54, // 49: lantern.livekit.AddTrack.type:type_name -> lantern.livekit.TrackType
-	55, // 50: lantern.livekit.AddTrack.source:type_name -> lantern.livekit.TrackSource
-	56, // 51: lantern.livekit.AddTrack.layers:type_name -> lantern.livekit.VideoLayer
-	41, // 52: lantern.livekit.AddTrack.encodings:type_name -> lantern.livekit.AddTrack.Encoding
-	57, // 53: lantern.livekit.TrackAdded.track:type_name -> lantern.livekit.TrackInfo
-	42, // 54: lantern.livekit.Subscribe.groups:type_name -> lantern.livekit.Subscribe.Group
-	0,  // 55: lantern.livekit.SubscribeFailed.why:type_name -> lantern.livekit.SubscribeFailed.Why
-	58, // 56: lantern.livekit.TrackSettings.quality:type_name -> lantern.livekit.VideoQuality
-	43, // 57: lantern.livekit.Audience.viewers:type_name -> lantern.livekit.Audience.Viewer
-	18, // 58: lantern.livekit.Sync.subscribe:type_name -> lantern.livekit.Subscribe
-	44, // 59: lantern.livekit.Sync.received:type_name -> lantern.livekit.Sync.Received
-	59, // 60: lantern.livekit.Leave.reason:type_name -> lantern.livekit.DisconnectReason
-	1,  // 61: lantern.livekit.Leave.next:type_name -> lantern.livekit.Leave.Next
-	45, // 62: lantern.livekit.UpdateSelf.attributes:type_name -> lantern.livekit.UpdateSelf.AttributesEntry
-	2,  // 63: lantern.livekit.Outcome.code:type_name -> lantern.livekit.Outcome.Code
-	14, // 64: lantern.livekit.Outcome.add_track:type_name -> lantern.livekit.AddTrack
-	52, // 65: lantern.livekit.Participants.changed:type_name -> lantern.livekit.ParticipantInfo
-	51, // 66: lantern.livekit.RoomChanged.room:type_name -> lantern.livekit.Room
-	46, // 67: lantern.livekit.Speakers.changed:type_name -> lantern.livekit.Speakers.Speaker
-	47, // 68: lantern.livekit.Qualities.changed:type_name -> lantern.livekit.Qualities.Quality
-	48, // 69: lantern.livekit.Pauses.changed:type_name -> lantern.livekit.Pauses.Pause
-	49, // 70: lantern.livekit.Demand.layers:type_name -> lantern.livekit.Demand.Layer
-	50, // 71: lantern.livekit.Demand.codecs:type_name -> lantern.livekit.Demand.OfCodec
-	56, // 72: lantern.livekit.AddTrack.Encoding.layers:type_name -> lantern.livekit.VideoLayer
-	3,  // 73: lantern.livekit.Qualities.Quality.level:type_name -> lantern.livekit.Qualities.Level
-	58, // 74: lantern.livekit.Demand.Layer.quality:type_name -> lantern.livekit.VideoQuality
-	49, // 75: lantern.livekit.Demand.OfCodec.layers:type_name -> lantern.livekit.Demand.Layer
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	38, // 0: lantern.livekit.Hello.client:type_name -> lantern.livekit.Hello.Client
+	39, // 1: lantern.livekit.Hello.settings:type_name -> lantern.livekit.Hello.Settings
+	40, // 2: lantern.livekit.Hello.attributes:type_name -> lantern.livekit.Hello.AttributesEntry
+	15, // 3: lantern.livekit.Hello.tracks:type_name -> lantern.livekit.AddTrack
+	13, // 4: lantern.livekit.Hello.offer:type_name -> lantern.livekit.Description
+	24, // 5: lantern.livekit.Hello.sync:type_name -> lantern.livekit.Sync
+	13, // 6: lantern.livekit.FromClient.offer:type_name -> lantern.livekit.Description
+	13, // 7: lantern.livekit.FromClient.answer:type_name -> lantern.livekit.Description
+	15, // 8: lantern.livekit.FromClient.add_track:type_name -> lantern.livekit.AddTrack
+	18, // 9: lantern.livekit.FromClient.mute:type_name -> lantern.livekit.Mute
+	19, // 10: lantern.livekit.FromClient.subscribe:type_name -> lantern.livekit.Subscribe
+	21, // 11: lantern.livekit.FromClient.track_settings:type_name -> lantern.livekit.TrackSettings
+	26, // 12: lantern.livekit.FromClient.leave:type_name -> lantern.livekit.Leave
+	22, // 13: lantern.livekit.FromClient.audience:type_name -> lantern.livekit.Audience
+	24, // 14: lantern.livekit.FromClient.sync:type_name -> lantern.livekit.Sync
+	25, // 15: lantern.livekit.FromClient.simulate:type_name -> lantern.livekit.Simulate
+	27, // 16: lantern.livekit.FromClient.update_self:type_name -> lantern.livekit.UpdateSelf
+	30, // 17: lantern.livekit.FromClient.ping:type_name -> lantern.livekit.Ping
+	28, // 18: lantern.livekit.FromClient.store_blob:type_name -> lantern.livekit.Numbered
+	28, // 19: lantern.livekit.FromClient.get_blob:type_name -> lantern.livekit.Numbered
+	9,  // 20: lantern.livekit.ToClient.joined:type_name -> lantern.livekit.Joined
+	13, // 21: lantern.livekit.ToClient.answer:type_name -> lantern.livekit.Description
+	13, // 22: lantern.livekit.ToClient.offer:type_name -> lantern.livekit.Description
+	8,  // 23: lantern.livekit.ToClient.candidate:type_name -> lantern.livekit.Candidate
+	32, // 24: lantern.livekit.ToClient.participants:type_name -> lantern.livekit.Participants
+	16, // 25: lantern.livekit.ToClient.track_added:type_name -> lantern.livekit.TrackAdded
+	26, // 26: lantern.livekit.ToClient.leave:type_name -> lantern.livekit.Leave
+	18, // 27: lantern.livekit.ToClient.mute:type_name -> lantern.livekit.Mute
+	34, // 28: lantern.livekit.ToClient.speakers:type_name -> lantern.livekit.Speakers
+	33, // 29: lantern.livekit.ToClient.room:type_name -> lantern.livekit.RoomChanged
+	35, // 30: lantern.livekit.ToClient.qualities:type_name -> lantern.livekit.Qualities
+	36, // 31: lantern.livekit.ToClient.pauses:type_name -> lantern.livekit.Pauses
+	37, // 32: lantern.livekit.ToClient.demand:type_name -> lantern.livekit.Demand
+	23, // 33: lantern.livekit.ToClient.allowed:type_name -> lantern.livekit.Allowed
+	17, // 34: lantern.livekit.ToClient.track_ended:type_name -> lantern.livekit.TrackRef
+	10, // 35: lantern.livekit.ToClient.resumed:type_name -> lantern.livekit.Resumed
+	31, // 36: lantern.livekit.ToClient.pong:type_name -> lantern.livekit.Pong
+	20, // 37: lantern.livekit.ToClient.subscribe_failed:type_name -> lantern.livekit.SubscribeFailed
+	29, // 38: lantern.livekit.ToClient.outcome:type_name -> lantern.livekit.Outcome
+	17, // 39: lantern.livekit.ToClient.track_watched:type_name -> lantern.livekit.TrackRef
+	14, // 40: lantern.livekit.ToClient.sections_wanted:type_name -> lantern.livekit.SectionsWanted
+	52, // 41: lantern.livekit.Joined.room:type_name -> lantern.livekit.Room
+	53, // 42: lantern.livekit.Joined.self:type_name -> lantern.livekit.ParticipantInfo
+	53, // 43: lantern.livekit.Joined.others:type_name -> lantern.livekit.ParticipantInfo
+	12, // 44: lantern.livekit.Joined.ice_servers:type_name -> lantern.livekit.IceServer
+	11, // 45: lantern.livekit.Joined.server:type_name -> lantern.livekit.Server
+	54, // 46: lantern.livekit.Joined.publish_codecs:type_name -> lantern.livekit.Codec
+	12, // 47: lantern.livekit.Resumed.ice_servers:type_name -> lantern.livekit.IceServer
+	11, // 48: lantern.livekit.Resumed.server:type_name -> lantern.livekit.Server
+	41, // 49: lantern.livekit.Description.track_sids_by_mid:type_name -> lantern.livekit.Description.TrackSidsByMidEntry
+	55, // 50: lantern.livekit.AddTrack.type:type_name -> lantern.livekit.TrackType
+	56, // 51: lantern.livekit.AddTrack.source:type_name -> lantern.livekit.TrackSource
+	57, // 52: lantern.livekit.AddTrack.layers:type_name -> lantern.livekit.VideoLayer
+	42, // 53: lantern.livekit.AddTrack.encodings:type_name -> lantern.livekit.AddTrack.Encoding
+	58, // 54: lantern.livekit.TrackAdded.track:type_name -> lantern.livekit.TrackInfo
+	43, // 55: lantern.livekit.Subscribe.groups:type_name -> lantern.livekit.Subscribe.Group
+	0,  // 56: lantern.livekit.SubscribeFailed.why:type_name -> lantern.livekit.SubscribeFailed.Why
+	59, // 57: lantern.livekit.TrackSettings.quality:type_name -> lantern.livekit.VideoQuality
+	44, // 58: lantern.livekit.Audience.viewers:type_name -> lantern.livekit.Audience.Viewer
+	19, // 59: lantern.livekit.Sync.subscribe:type_name -> lantern.livekit.Subscribe
+	45, // 60: lantern.livekit.Sync.received:type_name -> lantern.livekit.Sync.Received
+	60, // 61: lantern.livekit.Leave.reason:type_name -> lantern.livekit.DisconnectReason
+	1,  // 62: lantern.livekit.Leave.next:type_name -> lantern.livekit.Leave.Next
+	46, // 63: lantern.livekit.UpdateSelf.attributes:type_name -> lantern.livekit.UpdateSelf.AttributesEntry
+	2,  // 64: lantern.livekit.Outcome.code:type_name -> lantern.livekit.Outcome.Code
+	15, // 65: lantern.livekit.Outcome.add_track:type_name -> lantern.livekit.AddTrack
+	53, // 66: lantern.livekit.Participants.changed:type_name -> lantern.livekit.ParticipantInfo
+	52, // 67: lantern.livekit.RoomChanged.room:type_name -> lantern.livekit.Room
+	47, // 68: lantern.livekit.Speakers.changed:type_name -> lantern.livekit.Speakers.Speaker
+	48, // 69: lantern.livekit.Qualities.changed:type_name -> lantern.livekit.Qualities.Quality
+	49, // 70: lantern.livekit.Pauses.changed:type_name -> lantern.livekit.Pauses.Pause
+	50, // 71: lantern.livekit.Demand.layers:type_name -> lantern.livekit.Demand.Layer
+	51, // 72: lantern.livekit.Demand.codecs:type_name -> lantern.livekit.Demand.OfCodec
+	57, // 73: lantern.livekit.AddTrack.Encoding.layers:type_name -> lantern.livekit.VideoLayer
+	3,  // 74: lantern.livekit.Qualities.Quality.level:type_name -> lantern.livekit.Qualities.Level
+	59, // 75: lantern.livekit.Demand.Layer.quality:type_name -> lantern.livekit.VideoQuality
+	50, // 76: lantern.livekit.Demand.OfCodec.layers:type_name -> lantern.livekit.Demand.Layer
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_livekitpb_rtc_proto_init() }
@@ -4066,6 +4145,7 @@ func file_livekitpb_rtc_proto_init() {
 		(*ToClient_Joined)(nil),
 		(*ToClient_Answer)(nil),
 		(*ToClient_Offer)(nil),
+		(*ToClient_Candidate)(nil),
 		(*ToClient_Participants)(nil),
 		(*ToClient_TrackAdded)(nil),
 		(*ToClient_Leave)(nil),
@@ -4086,7 +4166,7 @@ func file_livekitpb_rtc_proto_init() {
 		(*ToClient_TrackWatched)(nil),
 		(*ToClient_SectionsWanted)(nil),
 	}
-	file_livekitpb_rtc_proto_msgTypes[24].OneofWrappers = []any{
+	file_livekitpb_rtc_proto_msgTypes[25].OneofWrappers = []any{
 		(*Outcome_AddTrack)(nil),
 		(*Outcome_PublishDataTrack)(nil),
 	}
@@ -4096,7 +4176,7 @@ func file_livekitpb_rtc_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_livekitpb_rtc_proto_rawDesc), len(file_livekitpb_rtc_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -19,6 +19,8 @@ const (
 	tick, tickGrid = time.Second, 20 * time.Millisecond
 	// resumeTicks is how long a call waits for a client that has lost its WebSocket. Ticks do not count a pause of the gateway.
 	resumeTicks = 20
+	// redirectTicks is how long a client has to end its first handshake at a new owner.
+	redirectTicks = 4
 	// Clients are asked to ping this often, and to give a gateway up after this long. Both are in seconds.
 	pingInterval, pingTimeout = 2, 5
 	// signalDiscount is how many bytes of signalling count as one, since SDP is long and does not reach the room.
@@ -185,7 +187,7 @@ func (c *call) tick() {
 	c.astray++
 	if !c.moved() && !c.renewalAsked && c.eviction.asked.IsZero() {
 		c.astray = 0
-	} else if c.astray > 1 {
+	} else if c.astray > redirectTicks || c.astray > 1 && !c.redirected() {
 		c.askForResume()
 	}
 	// A proxy's idle timeout can then tell a frozen gateway from a client that sends no pings, as server-sdk-go and a blocked page do.

@@ -2,6 +2,7 @@ package rtc
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -48,6 +49,8 @@ type connection struct {
 
 	// endpoint is what the client has been told since it last started ICE.
 	endpoint sdp.Endpoint
+	// redirected has the addresses that it was given besides, while it was connecting.
+	redirected []netip.AddrPort
 	// dtls has the certificate for the next handshake. fingerprint is that of the gateway which shakes hands, or has done so.
 	dtls        *handshake.Server
 	fingerprint []byte
@@ -124,6 +127,19 @@ func (c *connection) moved() bool {
 	return c.endpoint.UDP != nil && !slices.Equal(c.endpoint.UDP, c.present().UDP)
 }
 
+// redirectHandshake gives the new owner's addresses to a client that is still connecting, since it would take no request to resume.
+func (c *connection) redirectHandshake() {
+	c.redirected = nil
+	if !c.moved() || c.keyed || c.session.Route().GetKeyed() {
+		return
+	}
+	c.redirected = c.present().UDP
+	for _, attribute := range c.present().Replacements() {
+		init := fmt.Sprintf(`{"candidate":%q,"sdpMid":"0","sdpMLineIndex":0}`, attribute)
+		c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Candidate{Candidate: &livekitpb.Candidate{Init: init, Subscriber: c.opensChannels}}})
+	}
+}
+
 func (c *connection) iceServers() (servers []*livekitpb.IceServer) {
 	for _, s := range c.session.Route().GetIceServers() {
 		servers = append(servers, &livekitpb.IceServer{Urls: s.GetUrls(), Username: s.GetUsername(), Credential: s.GetCredential()})
@@ -168,6 +184,7 @@ func (c *connection) agree(keys index.Material, lasting handshake.RecordKeys, la
 func (c *connection) fromRoom(m *signalpb.ServerMessage) {
 	if m.GetAttached() != nil {
 		c.roundTripMs = 0
+		c.redirectHandshake()
 	}
 	switch route := cmp.Or(m.GetRoute(), m.GetAttached().GetRoute()); {
 	case len(m.GetDtls()) > 0:
@@ -209,6 +226,9 @@ func (c *connection) receive(datagram []byte) {
 		}
 		for c.opensChannels && c.channels.Peek() != nil {
 			c.channels.Pop()
+		}
+		if c.redirected != nil && c.channels.Established() { // Only the present owner passes datagrams on.
+			c.endpoint.UDP, c.redirected = c.redirected, nil
 		}
 		c.closed = err != nil
 		if len(packets) > 0 {

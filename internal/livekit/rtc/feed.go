@@ -47,7 +47,7 @@ func (c *call) take(conn *connection, m *signalpb.ServerMessage) {
 			c.subscriptions.note(event.GetSubscribed())
 		}
 	}
-	if m.GetAttached() != nil && c.up.session.Epoch() == c.down.session.Epoch() && c.moved() {
+	if m.GetAttached() != nil && c.up.session.Epoch() == c.down.session.Epoch() && c.moved() && !c.redirected() {
 		c.askForResume()
 	}
 	if conn == c.up {

@@ -170,6 +170,11 @@ func (c *call) sendOldPong() {
 
 func (c *call) moved() bool { return c.up.moved() || c.down.moved() }
 
+// redirected reports that the Rust SDK may yet connect at the new owner's addresses. It would take a request to resume only after that, and then join again.
+func (c *call) redirected() bool {
+	return c.hello.onRust() && (c.up.redirected != nil || c.down.redirected != nil)
+}
+
 // checkPath has a client that its owner no longer hears send from new ports, which may lead to another relay.
 func (c *call) checkPath() {
 	if c.news.qualities[c.self.GetId()] == signalpb.Quality_LEVEL_AWAY {

@@ -99,8 +99,9 @@ func (p *peer) confirmUnsignalled(ssrcs []uint32, announced uint32) {
 
 func (p *peer) verify(m *ice.Message) bool {
 	// A browser goes on checking its earlier owners, and this worker may have been one. That must not choose the path.
-	// Nor can an earlier owner's client be moved here without its keys. It must make another transport.
-	if m.Epoch != 0 && m.Epoch != p.partition.Epoch && (!m.Controlled() || p.member == nil) && !p.handle.Reached() {
+	// Nor can an earlier owner's client be moved here without its keys. It must make another transport, unless its gateway has the handshake.
+	goesOn := m.Controlled() && p.member != nil || p.handle.Transport.GatewayDTLS && p.member == nil
+	if m.Epoch != 0 && m.Epoch != p.partition.Epoch && !goesOn && !p.handle.Reached() {
 		return false
 	}
 	return m.Ufrag() == p.handle.ufrag && m.Verify(p.handle.passwords...) || m.Verify(ice.Passwords(p.partition.plane.keys, m.Ufrag())...)

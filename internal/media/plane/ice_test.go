@@ -116,3 +116,24 @@ func TestAnEarlierOwnersClientIsNotNominatedWithoutKeys(t *testing.T) {
 		}
 	}
 }
+
+// Her gateway has her handshake, and gives her this worker's address under the credentials that she has.
+func TestAnEarlierOwnersClientGoesOnWithAHandshakeThatEndsInItsGateway(t *testing.T) {
+	for _, atGateway := range []bool{false, true} {
+		socket, now := &echoSocket{}, time.Hour
+		plane := New(func() time.Duration { return now }, nil, testKeys{})
+		l := addLoop(plane, socket)
+		room := plane.NewRoom(RoomConfig{Clock: new(roomclock.Clock), Owner: bareOwner{actor.NewMailbox[Event]()}, Epoch: 2, Settings: index.DefaultSettings, Log: slog.Default()})
+		transport := newTransport()
+		transport.GatewayDTLS = atGateway
+		ufrag := room.Connect(1, "ada", transport).Transport.ID.Ufrag(1)
+		room.Start()
+		check := stun.MustBuild(stun.BindingRequest, stun.NewUsername(ufrag+":ada"), stun.NewShortTermIntegrity(ice.Passwords(testKeys{}, ufrag)[0]))
+		socket.input = []udp.Datagram{{Data: check.Raw, From: netip.MustParseAddrPort("192.0.2.1:1")}}
+		now += readSpacing
+		l.Pass()
+		if answered := len(socket.sent) > 0; answered != atGateway {
+			t.Errorf("with DTLS at a gateway (%v), %d datagrams follow her check", atGateway, len(socket.sent))
+		}
+	}
+}
