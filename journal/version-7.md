@@ -67,15 +67,12 @@ Two models that wrote none of the changes read each changed fault test. They pla
 
 - With 8% loss and no fault, a tile played up to 11 frames twice, about nine times in 1.5 million. It seems to restart from a cached keyframe.
 - After a crash, another track's fetched sound can have a timestamp 20 to 40 ms back in a talker slot.
-- A track's egress across a change of codec makes two files, and names only the last.
 - VP9 by WHIP in the mode S2T1 plays only keyframes, and its file is corrupt with no hole listed.
-- When the encoder lags, a change of speaker in `single` shows her picture of up to 10 s before.
-- By reading, `storeSpooled` drops a spool in silence if no batch follows the manifest.
 
 **LiveKit's clients**
 
 - `rtc-node` gave up a resume 2 s after a plain stop of its gateway under load, and lost five packets.
-- The Go SDK with one connection drops what it sends in the first 50 ms after its join.
+- The Go SDK with one connection drops what it sends in the first 50 ms after its join. [No server can prevent that](bugs/4869-the-go-sdk-drops-its-first-packet.md).
 
 **Not played:** wrong clocks, TURN, drains in a WHIP handshake, faults of a webhook's endpoint, and most of the runbook.
 

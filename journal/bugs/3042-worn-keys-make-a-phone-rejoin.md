@@ -26,3 +26,5 @@ They can be saved only by letting the old association run empty first, and the k
 | Resume twice, first under the old keys | The Rust SDK needs 3.3 s between two resumes |
 
 `TestAPacketThatAHandoffHasLostIsRepeatedBeforeNewKeys` is expected to fail.
+
+We went through these once more, and found no other way. The packet's only copy is inside her SCTP, which gives it up only under the old keys and at a timeout of its own choosing. So any fix makes her media wait for that timeout, and trades this loss for a breach of P6 in every such call.

@@ -43,3 +43,6 @@ Lossy packets take TSNs and are in no log, so her cumulative TSN no longer says 
 | A token ahead of each reliable packet that follows a lossy one | 1 to 2.5 KB and a round trip for each, in just the rooms that are busiest |
 | Lossy packets in a range of TSNs of their own, beyond a gap | The gap never closes, so she acknowledges every packet at once. Stacks keep only a few thousand TSNs beyond one |
 | Each lossy packet takes a fixed number of TSNs, so that the remainder counts the reliable ones | A burst of lossy packets overruns the same limit |
+
+We went through this once more, and found no fourth way. After both crashes, only the client and the log know anything. The Go SDK tells a server nothing but its cumulative TSN, and a page's SDK has forgotten its numbers by then.
+So the place of each reliable packet among the lossy ones must be written before it is sent, to her token or to the log. The first is the table's first row. The second costs a commit for each packet and each recipient, and would stop all packets in the very store outage that the page's case needs.

@@ -11,3 +11,6 @@
 **Test.** `TestANativeSDKGetsTimeForALeaversLastPacket`.
 
 **Cost.** Somebody who sends and leaves, or reloads, is seen to do so up to half a second later.
+
+**A fix that is left to try.** The SDK answers an RPC from the same queue that hands packets over, as far as we know it. So a gateway could call an unknown method behind the leaver's last packet, and take the answer for the missing acknowledgement.
+We have not built that. It would make a client that only receives open a connection for sending, and a client that never answers would still need a timer.

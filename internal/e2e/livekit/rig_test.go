@@ -70,6 +70,7 @@ func (s *studio) exchanges(g *guest) {
 	s.host.does(s.host.SendMessage(0, "note", []byte("hello")))
 	s.host.sees(from, 1, "data "+g.identity+" note hello")
 	g.sees(from, 1, "data host note hello")
+	time.Sleep(time.Millisecond) // A record is read from a whole millisecond on, and the caller's next must not have these.
 }
 
 // handOff does something to the room's owner, and returns that once the room has another.
