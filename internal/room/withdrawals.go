@@ -11,18 +11,26 @@ import (
 // If its client then withdraws it, the other session counts as timed out instead. That one's client so joins
 // again by itself, unless it has heard of its end already.
 
-// replacedBy returns what a join's credentials keep of the member whom it puts out, or nil.
+// replacedBy returns what a join's credentials keep of the session that it puts out, or nil. That may have timed out, and be on its way back.
 func (s *State) replacedBy(identity string) *logpb.DepartedParticipant {
-	m := s.Identified(identity)
-	if m == nil || s.Version() < version.Withdrawals {
+	whole := s.LastSession(identity)
+	kept := &logpb.DepartedParticipant{Participant: whole.GetParticipant(), TimedOut: whole.GetTimedOut(), Silenced: whole.GetSilenced()}
+	if m := s.Identified(identity); m != nil {
+		kept.TimedOut, kept.Silenced = joining.HashStart(m.Credentials.GetSecretHash()), silencedSources(m)
+	}
+	if kept.TimedOut == 0 || whole.Removed || s.Version() < version.Withdrawals {
 		return nil
 	}
-	kept := &logpb.DepartedParticipant{Participant: m.Participant.Id, TimedOut: joining.HashStart(m.Credentials.GetSecretHash()), Silenced: silencedSources(m)}
-	if whole := s.Departure(m); whole.TransferToken != 0 { // She joins again with her transfer token, which must fit the record.
+	if whole.TransferToken != 0 { // She joins again with her transfer token, which must fit the record.
 		kept.TransferToken, kept.IssuedUs, kept.ExpiresUs = whole.TransferToken, whole.IssuedUs, whole.ExpiresUs
 		kept.Grants, kept.RejoinedAs = joining.SignedGrants(whole), whole.RejoinedAs
 	}
 	return kept
+}
+
+// HasReplaced reports whether an identity's member has put out the session of a secret.
+func (s *State) HasReplaced(identity string, secret []byte) bool {
+	return s.Identified(identity).GetCredentials().GetReplaced().GetTimedOut() == joining.HashStart(joining.HashSecret(secret))
 }
 
 // Withdraw returns the entry that ends the session of a join which has been given up, if that has put another out. Otherwise it returns nil.

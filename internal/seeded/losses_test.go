@@ -3,6 +3,7 @@
 package seeded
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -73,6 +74,24 @@ func TestAfterALossOnlyThoseWhoWereStillThereAreBilled(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The log has her count, as it does of anybody with media. A reading that goes on from it would pass for a sign of her.
+func TestASuccessorsReadingsShowNoDoubtedSessionToGoOn(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.w.Store.callsRoll = true
+		handBack := d.backUpDisks()
+		d.arrive(d.asking("ada"))
+		handBack()
+		d.w.Require(d.state().Identified("ada").Tally.GetUsage() != nil, "schedule", "the log has no count")
+		restore := d.backUpDisks()
+		d.endAndForget()
+		d.w.Run(standbyLag)
+		restore()
+		d.w.Run(3 * time.Second)
+		d.move((*Worker).Kill)
+		expect(t, "the summaries", d.endAndListBills(), "")
+	})
 }
 
 func TestSomebodyWhoLeftInHerOwnersLastMomentIsNotBilledAgain(t *testing.T) {
@@ -203,6 +222,25 @@ func TestWhatPassesWhileALeaveIsPendingIsBilled(t *testing.T) {
 	if bill := lastBill(r.loggedEntries()); bill.Usage.UplinkBytes < passed.Uplink || bill.Usage.UplinkBytes > c.transport.passed.Uplink || bill.Seconds < 29 {
 		t.Errorf("%+v bytes had passed a second before the outage ended, and she is billed {%v}", passed, bill)
 	}
+}
+
+func TestSomebodyWhoHangsUpWhileHerRemovalIsPendingIsNotBilledForTheOutage(t *testing.T) {
+	w := New(1, room.Open(room.Version).GetOpened())
+	w.chatty, w.loss = false, 0
+	r := w.Rooms[0]
+	w.Run(5 * second)
+	c, d := r.Clients[0], &desk{w: w, room: r.name, links: map[*Worker]*simConn{}}
+	w.Verdict(t)
+	w.Rooms = nil // The checkers of rooms and clients know no removals.
+	w.Store.Depose(20 * second)
+	removal := &clusterpb.Command{Room: r.name, Id: 1, Epoch: d.claim().Epoch, Change: changeOf(fmt.Sprintf(`leave {participant: %d}`, c.id))}
+	d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Command{Command: removal}})
+	w.Run(3 * second)
+	for _, each := range r.Clients {
+		each.dead, each.transport.silent = true, true
+	}
+	w.Run(20 * second)
+	expect(t, "the seconds of her stay", lastBill(d.entries()).Seconds, 8)
 }
 
 func TestTheAppIsToldOfTheTimeForWhichAnEndWasPending(t *testing.T) {

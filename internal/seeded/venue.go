@@ -394,6 +394,8 @@ func (v *venue) enter(m *venueMeeting, e *signalpb.Event, credentials *logpb.Cre
 	if last.replacedAt(m, e.Position) {
 		w.Require(last.at < join.at+lateness || v.undated, "P1", "an earlier join of %s replaces a later one", s.identity)
 		s.replaced = last
+	} else if last != nil && last.meeting == m && last.left == signalpb.Leave_REASON_TIMED_OUT {
+		s.replaced = last // It could still have come back.
 	}
 	w.Require(!join.guest || m.admitted[s.identity] || last != nil && !last.outsider, "P1", "%s enters, and was never admitted", s.identity)
 	v.checkToken(join)

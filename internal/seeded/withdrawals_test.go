@@ -33,3 +33,27 @@ func TestTwoJoinsThatAreBothGivenUpEndNoCall(t *testing.T) {
 		})
 	}
 }
+
+// The second tab's turn comes once the first has been withdrawn, when the laptop is on its way back.
+func TestAJoinThatIsGivenUpEndsNoCallThatIsOnItsWayBack(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		laptop := d.arrive(d.asking("ada"))
+		state := d.owner().Owner(d.room, d.claim().Epoch).State()
+		giveUp := func(meanwhile func()) {
+			join := d.asking("ada")
+			tab := d.sendCopy(join)
+			d.w.Until(func() bool { return state.Holder(join.Secret) != 0 })
+			d.w.Store.Depose(3 * time.Second)
+			meanwhile()
+			d.w.Run(time.Second)
+			tab.hangUp()
+			d.sendCopy(&clusterpb.Attach{Secret: join.Secret, Expired: join.Admission, Withdrawn: true})
+			d.w.Run(4 * time.Second)
+		}
+		var back *deskSession
+		giveUp(func() {})
+		giveUp(func() { back = d.sendCopy(laptop.ticketed()) })
+		expect(t, "the answer to the laptop's resume", back.closed.GetCode(), codeRejoin)
+		expect(t, "the laptop joins again", d.arrive(laptop.again("ada")).attached != nil, true)
+	})
+}

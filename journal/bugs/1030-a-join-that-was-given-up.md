@@ -48,4 +48,7 @@ With syncs of 700 ms, a model that tested real processes had two tabs of her pho
 **Fix.** While a join that replaces somebody has yet to commit, other joins of that identity wait outside the log. To keep a chain of replaced sessions would have needed a new kind of entry, for the withdrawal of one in its middle.
 `TestTwoJoinsThatAreBothGivenUpEndNoCall` failed without the fix. It costs such a second join one more commit.
 
+A model that tested this found the same end if the second tab gave up a little later. Its join had by then overwritten the record of the laptop's session, and the laptop's resume was refused.
+So a join now keeps a session that has timed out too, and that session's resume waits until the join has committed (`TestAJoinThatIsGivenUpEndsNoCallThatIsOnItsWayBack`). P1's checker lets such a session be reinstated.
+
 **Left.** The laptop comes back by a rejoin, which needs a good token. If hers has expired and her app gives no way to refresh it, her call ends, as it would after any time-out.

@@ -15,6 +15,8 @@ To have apps key summaries by the time of the join would have left every existin
 
 The finder's scene still failed after that. It kills the owner as the webhook arrives, and the reading that ends a session waited for the next heartbeat. It now leaves at once (`TestSomebodyWhoLeftInHerOwnersLastMomentIsNotBilledAgain`).
 
+A model that tested the fix then found that a successor sent readings of doubted members, which its own standby took for signs of them. It now sends none (`TestASuccessorsReadingsShowNoDoubtedSessionToGoOn`).
+
 **Cost.** Each departure sends a datagram of its own. Somebody who was still there, never returns, and whose room lost its standby too, is not billed, as in a new era. It needs version 7.
 
 **Left.** A restore that no server outlives looks like a power cut, and nobody is doubted. Nor is anybody if the leader that called the roll falls before it has claimed the room. The runbook's new era covers both.

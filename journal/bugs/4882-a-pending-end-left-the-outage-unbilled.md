@@ -10,6 +10,8 @@ One of them also found the opposite. Somebody who hung up 2 s into an outage of 
 **Fix.** If such an entry has taken 100 ms to commit, its owner sums the sessions up again and logs a *recount*. The webhook waits for that, and successors and the admin API put it in the first summary's place.
 A gateway that asks for a leave says how long ago the client said goodbye. Her time ends then, or with her last media if that is later.
 
+Our first recount gave the rest of the outage to everybody who had hung up during it, as a model that tested the fix found. A stay now ends with its last media there too (`TestSomebodyWhoHangsUpWhileHerRemovalIsPendingIsNotBilledForTheOutage`).
+
 | Option | Why not |
 | --- | --- |
 | Stop the media at the proposal | The forwarder hears only of what has committed, and the entry may yet be fenced |
@@ -19,4 +21,4 @@ A gateway that asks for a leave says how long ago the client said goodbye. Her t
 
 **Cost.** While commits take over 100 ms, each departure takes a second entry, and its webhook waits for one more commit. Recounts need version 7.
 
-**Left.** If the room moves between the two commits, the first summary stands.
+**Left.** If the room moves between the two commits, the first summary stands. Somebody who never had media, and hangs up while an end is pending, is given the time until that commits.

@@ -133,7 +133,8 @@ func (m *meters) take(everybody bool) *clusterpb.RoomReadings {
 	now := m.clock()
 	for _, p := range m.people {
 		u := &p.usage
-		if u.isReceiver {
+		isInDoubt := p.member.Doubted && !p.sighted // A successor would take a reading for a sign of her.
+		if u.isReceiver || isInDoubt {
 			continue
 		}
 		m.count(p, now)

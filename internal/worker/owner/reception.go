@@ -196,7 +196,7 @@ func (r *reception) join(s *Session) {
 		r.waitingRoom.hold(s, r.park)
 		return
 	}
-	if replaces {
+	if replaces || isNew && r.state.Member(id).Credentials.GetReplaced() != nil {
 		r.replacing[identity] = true
 		r.journal.after(func() { delete(r.replacing, identity) })
 	}
@@ -341,6 +341,16 @@ func (r *reception) resume(s *Session) bool {
 	return false
 }
 
+// mayBeReinstated reports that the join which has put a secret's session out is yet to commit, and so may be withdrawn.
+func (r *reception) mayBeReinstated(secret []byte) bool {
+	for identity := range r.replacing {
+		if r.state.HasReplaced(identity, secret) {
+			return true
+		}
+	}
+	return false
+}
+
 // turnAway ends the resume of somebody who is not in the room.
 func (r *reception) turnAway(s *Session) {
 	resume := s.resume
@@ -349,7 +359,7 @@ func (r *reception) turnAway(s *Session) {
 	s.transferToken = r.state.TransferTokenFor(joining.HashSecret(resume.Secret)) //mutant:pass-at-resume
 	wasIn := s.transferToken != nil || timedOut || r.state.Spent(resume.Secret) || r.state.Outlived(resume.Secret)
 	switch {
-	case wasIn && (r.retention.awaits(resume.Position) || s.gateway.conn.Full(r.name)):
+	case r.mayBeReinstated(resume.Secret), wasIn && (r.retention.awaits(resume.Position) || s.gateway.conn.Full(r.name)):
 		r.park(s)
 	case timedOut:
 		r.audience.sendAway(s, rejoin("the participant was away for too long"), atOnce, func() {

@@ -48,7 +48,7 @@ type experience struct {
 	usage usage
 	// sighted means that her client or a reading has shown this owner that her session goes on.
 	sighted bool
-	// leftAt is when she wanted to leave, once that has been proposed.
+	// leftAt is when her end was wanted, once that has been proposed.
 	leftAt time.Duration
 
 	// replaced is the last transport, until its last totals have come.
@@ -284,7 +284,7 @@ func (s *summaries) total(member *logpb.Member) *logpb.Tally {
 // of returns the summary of a session so far.
 func (s *summaries) of(member *logpb.Member) *signalpb.Summary {
 	total, end := s.total(member), s.clock()
-	// The store may have held her leave up. That time is hers only for as long as her media has gone on.
+	// The store may have held her end up. That time is hers only for as long as her media has gone on.
 	if p := s.people[member.Participant.Id]; p != nil && p.leftAt != 0 {
 		waited := end - min(max(p.leftAt, p.peer.LastHeard()), end)
 		end, total.AwayMs = end-waited, total.AwayMs-min(uint64(waited.Milliseconds()), total.AwayMs)
@@ -328,6 +328,10 @@ func (s *summaries) recount(slow replica.Proposal) bool {
 	for i, first := range all {
 		// Somebody whose join was as slow has had no media.
 		if p := s.people[first.Participant]; p != nil && p.member.JoinedUs != 0 {
+			// Only somebody who has had no media shows by her connection that she has stayed.
+			if p.peer.LastHeard() != 0 || len(p.sessions) == 0 {
+				p.leftAt = cmp.Or(p.leftAt, slow.At)
+			}
 			all[i] = s.of(p.member)
 			all[i].Vanished = first.Vanished
 			if first.Brief {
