@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room/joining"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -47,5 +48,8 @@ func (d decision) setPolicy(change *signalpb.Policy) *signalpb.Error {
 		return refusal
 	}
 	d.entry.Event.Kind = &signalpb.Event_Policy{Policy: changedPolicy(d.Policy(), change)}
+	if change != nil && d.Version() >= version.LateDoors {
+		d.entry.SetsLock, d.entry.SetsWaitingRoom = change.Locked != nil, change.WaitingRoom != nil
+	}
 	return nil
 }

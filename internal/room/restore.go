@@ -42,6 +42,7 @@ func (s *State) trackDates(entry *logpb.Entry) {
 	if s.Version() < version.RestoreDates {
 		return
 	}
+	s.door.note(entry)
 	t := s.timeline
 	switch {
 	case entry.GetOpened() != nil:

@@ -63,6 +63,7 @@ type State struct {
 	// These are as in logpb.State.
 	lastSummaries       []*signalpb.Summary
 	readmissionsSinceUs int64
+	door                doorDates
 	// putOut is what PutOut returns.
 	putOut []*logpb.Member
 	// measure is nil unless the state is an owner's.
@@ -90,6 +91,7 @@ func Restore(from *logpb.State) *State {
 		position: from.Position, settings: from.Settings, lastID: from.LastId,
 		metadata: from.Metadata, notified: from.Notified, webhooksLost: from.WebhooksLost, keepsLosses: from.KeepsLosses,
 		budgetUntilUs: from.BudgetUntilUs, lastSummaries: from.LastSummaries, idFloors: from.IdFloors, readmissionsSinceUs: from.ReadmissionsSinceUs,
+		door:    doorDates{from.LockSetUs, from.WaitingRoomSetUs},
 		tenures: from.Tenures, recordings: slices.Clone(from.Recordings),
 		saved: from.Saved, visitedUs: from.VisitedUs, emptyS: from.EmptyS, temporary: from.Temporary, expectedSize: from.ExpectedSize, timeline: proto.CloneOf(from.Timeline),
 		boundary: boundary{from.BoundaryAt, from.BoundaryUs},
@@ -136,6 +138,7 @@ func (s *State) Snapshot() *logpb.State {
 		BudgetUntilUs: s.budgetUntilUs, Tenures: s.tenures, Members: s.Members(), Tracks: s.Tracks(), Recordings: s.recordings,
 	}
 	snapshot.Agents, snapshot.LastSummaries, snapshot.ReadmissionsSinceUs = s.agents.Snapshot(), s.lastSummaries, s.readmissionsSinceUs
+	snapshot.LockSetUs, snapshot.WaitingRoomSetUs = s.door.lockUs, s.door.waitingRoomUs
 	s.Meetings.SaveTo(snapshot)
 	s.Entrance.SaveTo(snapshot)
 	return snapshot

@@ -181,6 +181,21 @@ func TestALateOwnerUndoesNothingThatWasDecidedSince(t *testing.T) {
 	})
 }
 
+func TestALateOwnersLockOutlastsAnotherChangeOfPolicy(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.w.Store.callsRoll = true
+		d.arrive(d.asking("host"))
+		d.w.Run(standbyLag)
+		restore := d.backUpDisks()
+		d.admin(`policy {locked: true}`)
+		d.missRollCall(20*time.Second, restore)
+		d.admin(`policy {max_participants: 50, waiting_room: false}`)
+		d.w.Run(25 * time.Second)
+		expect(t, "the meeting is locked", d.state().Policy().GetLocked(), true)
+		expect(t, "its cap", d.state().Policy().GetMaxParticipants(), 50)
+	})
+}
+
 func TestALateOwnerPassesOnNothingThatHadYetToCommit(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		d.w.Store.callsRoll = true

@@ -38,6 +38,8 @@ That takes it as it would a backup's, by the dates and only to keep people out. 
 
 **Tests.** `TestALockOutlastsAnOwnerThatHasNoStandbyAndMissesTheRollCall` has lost its mark, and now plays a removal and a new era too. `TestALateOwnerUndoesNothingThatWasDecidedSince` and `TestALateOwnerPassesOnNothingThatHadYetToCommit` hold its guards.
 
+A model that tested this found that any later change of policy dropped the lock, since a policy had one date. The lock and the waiting room now have their own (`TestALateOwnersLockOutlastsAnotherChangeOfPolicy`).
+
 **Cost.** Ten small messages for each closed meeting whose owner is replaced alive after most nodes have restarted. It needs version 7.
 
-**Left.** Until that worker is heard, nothing that runs knows of the lock, and strangers get in. `TestNoStrangerGetsInBeforeALateOwnerIsHeard` is marked. If it is dead too, or no log has the meeting any longer, the lock is gone. A saved lock comes back only for the running meeting.
+**Left.** Until that worker is heard, nothing that runs knows of the lock, and strangers get in. `TestNoStrangerGetsInBeforeALateOwnerIsHeard` is marked. If it is dead too, or no log has the meeting any longer, the lock is gone. A saved lock comes back only for the running meeting. A readmission that got 404 in between leaves no record, so the removal returns, as in a restore.

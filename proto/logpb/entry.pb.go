@@ -163,9 +163,12 @@ type Entry struct {
 	// Replaces the number of people who are announced for the meeting. From version 5.
 	ExpectedSize *uint32 `protobuf:"varint,520,opt,name=expected_size,json=expectedSize,proto3,oneof" json:"expected_size,omitempty"`
 	// With a left event: the participant's client gave its join up, so the session that it replaced may go on. From version 7.
-	Withdrawn     bool `protobuf:"varint,951,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Withdrawn bool `protobuf:"varint,951,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	// With a policy event, which has the whole policy: the change named this field. From version 7.
+	SetsLock        bool `protobuf:"varint,1018,opt,name=sets_lock,json=setsLock,proto3" json:"sets_lock,omitempty"`
+	SetsWaitingRoom bool `protobuf:"varint,1019,opt,name=sets_waiting_room,json=setsWaitingRoom,proto3" json:"sets_waiting_room,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -627,6 +630,20 @@ func (x *Entry) GetExpectedSize() uint32 {
 func (x *Entry) GetWithdrawn() bool {
 	if x != nil {
 		return x.Withdrawn
+	}
+	return false
+}
+
+func (x *Entry) GetSetsLock() bool {
+	if x != nil {
+		return x.SetsLock
+	}
+	return false
+}
+
+func (x *Entry) GetSetsWaitingRoom() bool {
+	if x != nil {
+		return x.SetsWaitingRoom
 	}
 	return false
 }
@@ -4072,8 +4089,11 @@ type State struct {
 	LastSummaries []*signalpb.Summary `protobuf:"bytes,710,rep,name=last_summaries,json=lastSummaries,proto3" json:"last_summaries,omitempty"`
 	// When the log came to version 7, and so began to keep readmissions.
 	ReadmissionsSinceUs int64 `protobuf:"varint,1016,opt,name=readmissions_since_us,json=readmissionsSinceUs,proto3" json:"readmissions_since_us,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// When a change of policy last named each of these fields. From version 7.
+	LockSetUs        int64 `protobuf:"varint,1018,opt,name=lock_set_us,json=lockSetUs,proto3" json:"lock_set_us,omitempty"`
+	WaitingRoomSetUs int64 `protobuf:"varint,1019,opt,name=waiting_room_set_us,json=waitingRoomSetUs,proto3" json:"waiting_room_set_us,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -4487,6 +4507,20 @@ func (x *State) GetLastSummaries() []*signalpb.Summary {
 func (x *State) GetReadmissionsSinceUs() int64 {
 	if x != nil {
 		return x.ReadmissionsSinceUs
+	}
+	return 0
+}
+
+func (x *State) GetLockSetUs() int64 {
+	if x != nil {
+		return x.LockSetUs
+	}
+	return 0
+}
+
+func (x *State) GetWaitingRoomSetUs() int64 {
+	if x != nil {
+		return x.WaitingRoomSetUs
 	}
 	return 0
 }
@@ -5547,7 +5581,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13adminpb/agent.proto\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\x8b\x12\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x13adminpb/agent.proto\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xd6\x12\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -5605,7 +5639,9 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x0econfirms_saved\x18\xb5\x06 \x01(\bR\rconfirmsSaved\x12)\n" +
 	"\x05scene\x18\xa1\x01 \x01(\v2\x12.lantern.log.SceneR\x05scene\x12)\n" +
 	"\rexpected_size\x18\x88\x04 \x01(\rH\x01R\fexpectedSize\x88\x01\x01\x12\x1d\n" +
-	"\twithdrawn\x18\xb7\a \x01(\bR\twithdrawnB\b\n" +
+	"\twithdrawn\x18\xb7\a \x01(\bR\twithdrawn\x12\x1c\n" +
+	"\tsets_lock\x18\xfa\a \x01(\bR\bsetsLock\x12+\n" +
+	"\x11sets_waiting_room\x18\xfb\a \x01(\bR\x0fsetsWaitingRoomB\b\n" +
 	"\x06detailB\x10\n" +
 	"\x0e_expected_sizeJ\x06\b\xe9\x01\x10\xea\x01J\x06\b\xeb\x01\x10\xec\x01J\x04\bT\x10UJ\x04\bW\x10X\"o\n" +
 	"\x06Moving\x12\x0e\n" +
@@ -5922,7 +5958,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"stopped_us\x18# \x01(\x03R\tstoppedUs\x12\x1f\n" +
 	"\vfirst_index\x18$ \x01(\x04R\n" +
 	"firstIndex\x12&\n" +
-	"\x0fclock_offset_us\x18% \x01(\x03R\rclockOffsetUs\"\xf8\x12\n" +
+	"\x0fclock_offset_us\x18% \x01(\x03R\rclockOffsetUs\"\xc9\x13\n" +
 	"\x05State\x12:\n" +
 	"\vinvitations\x18\xbc\x05 \x03(\v2\x17.lantern.log.InvitationR\vinvitations\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
@@ -5987,7 +6023,9 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\btimeline\x18\x88\x04 \x01(\v2\x15.lantern.log.TimelineR\btimeline\x12$\n" +
 	"\rexpected_size\x18\x89\x04 \x01(\rR\fexpectedSize\x12?\n" +
 	"\x0elast_summaries\x18\xc6\x05 \x03(\v2\x17.lantern.signal.SummaryR\rlastSummaries\x123\n" +
-	"\x15readmissions_since_us\x18\xf8\a \x01(\x03R\x13readmissionsSinceUsJ\x04\b[\x10\\J\x04\b\\\x10]J\x04\b^\x10_J\x04\b_\x10`J\x04\ba\x10bJ\x04\bc\x10dJ\x04\bd\x10e\"6\n" +
+	"\x15readmissions_since_us\x18\xf8\a \x01(\x03R\x13readmissionsSinceUs\x12\x1f\n" +
+	"\vlock_set_us\x18\xfa\a \x01(\x03R\tlockSetUs\x12.\n" +
+	"\x13waiting_room_set_us\x18\xfb\a \x01(\x03R\x10waitingRoomSetUsJ\x04\b[\x10\\J\x04\b\\\x10]J\x04\b^\x10_J\x04\b_\x10`J\x04\ba\x10bJ\x04\bc\x10dJ\x04\bd\x10e\"6\n" +
 	"\x06Tenure\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\x06R\x06worker\"\xb2\x01\n" +
