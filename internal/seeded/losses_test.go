@@ -257,6 +257,37 @@ func TestTheAppIsToldOfTheTimeForWhichAnEndWasPending(t *testing.T) {
 	})
 }
 
+func TestAnEndThatIsHandedBackBeforeItCommitsHasTheTimeOfTheOutage(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.w.Store.callsRoll = true
+		restore, admission := d.backUpDisks(), d.admission("host")
+		admission.Grants.Moderate = true
+		host := d.join(admission)
+		d.w.Run(5 * second)
+		d.w.after(10*ms, nil, func() { host.submit(changeOf(`end {}`)) })
+		restore() // That is an outage of a second, and a roll call of two.
+		expect(t, "the seconds of her stay", lastBill(d.entries()).Seconds, 8)
+	})
+}
+
+// With her owner and its standby lost, nothing tells her from somebody who was only away.
+func TestSomebodyWhoTimedOutInALostLogAndComesBackIsNotBilledAgain(t *testing.T) {
+	knownbug.Expect(t, "the summaries")
+	atDesk(t, func(d *desk) {
+		d.w.Store.callsRoll = true
+		d.arrive(d.asking("bob"))
+		ada := d.arrive(d.asking("ada"))
+		restore, resume := d.backUpDisks(), ada.ticketed()
+		ada.hangUp()
+		d.w.Until(func() bool { return d.billed() == "ada" })
+		d.inTheOutage(d.owner().Kill)
+		d.inTheOutage(d.standby().Kill)
+		restore()
+		d.arrive(resume)
+		expect(t, "the summaries", d.endAndListBills(), "")
+	})
+}
+
 func TestALeaveThatAnOutageHeldUpEndsTheStayWhenItWasWanted(t *testing.T) {
 	for name, leave := range map[string]func(*desk, *deskSession){
 		"it is pending": func(d *desk, s *deskSession) {

@@ -20,3 +20,4 @@ A model that tested the fix then found that a successor sent readings of doubted
 **Cost.** Each departure sends a datagram of its own. Somebody who was still there, never returns, and whose room lost its standby too, is not billed, as in a new era. It needs version 7.
 
 **Left.** A restore that no server outlives looks like a power cut, and nobody is doubted. Nor is anybody if the leader that called the roll falls before it has claimed the room. The runbook's new era covers both.
+If owner and standby are both lost, somebody who had timed out in the lost part and then resumes is billed again. To believe no client would leave everybody else who returns unbilled. `TestSomebodyWhoTimedOutInALostLogAndComesBackIsNotBilledAgain` is marked.

@@ -12,6 +12,8 @@ A gateway that asks for a leave says how long ago the client said goodbye. Her t
 
 Our first recount gave the rest of the outage to everybody who had hung up during it, as a model that tested the fix found. A stay now ends with its last media there too (`TestSomebodyWhoHangsUpWhileHerRemovalIsPendingIsNotBilledForTheOutage`).
 
+An owner that hands its room back recounts the ends that are still pending in the copy itself (`TestAnEndThatIsHandedBackBeforeItCommitsHasTheTimeOfTheOutage`).
+
 | Option | Why not |
 | --- | --- |
 | Stop the media at the proposal | The forwarder hears only of what has committed, and the entry may yet be fenced |

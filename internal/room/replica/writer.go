@@ -35,13 +35,8 @@ type Proposal struct {
 // Committed is the last position that the store has confirmed.
 func (w *Writer) Committed() uint64 { return w.committed }
 
-// UncommittedSince returns when the oldest entry that is yet to commit was proposed, or else now.
-func (w *Writer) UncommittedSince(now time.Duration) time.Duration {
-	if len(w.proposals) == 0 {
-		return now
-	}
-	return w.proposals[0].At
-}
+// Uncommitted returns the proposals that are yet to commit, oldest first. The caller must not change them.
+func (w *Writer) Uncommitted() []Proposal { return w.proposals }
 
 // Propose adds an entry to the log, and fills in its position, its time and the sessions that it ends.
 func (w *Writer) Propose(entry *logpb.Entry, now time.Duration) error {

@@ -48,7 +48,11 @@ func (o *Owner) leaveDoor(claim *logpb.Claim) {
 		return
 	}
 	// What has not committed may have been refused by the successor since.
-	if door := o.state.Door(o.journal.UncommittedSince(o.clock())); door != nil {
+	undecidedFrom := o.clock()
+	if pending := o.journal.Uncommitted(); len(pending) > 0 {
+		undecidedFrom = pending[0].At
+	}
+	if door := o.state.Door(undecidedFrom); door != nil {
 		door.Room = o.name
 		o.host.doors.mu.Lock()
 		defer o.host.doors.mu.Unlock()

@@ -3,6 +3,8 @@ package owner
 import (
 	"sort"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/internal/version"
@@ -28,7 +30,24 @@ func (o *Owner) remains() *clusterpb.ToStore {
 	if o.state.Version() >= version.RunningTotals {
 		state.LastSummaries = o.summaries.endedBy(room.End(signalpb.End_REASON_STORE_RESET).Event)
 	}
-	return remainsOf(o.name, o.journal.Replica, state)
+	m := remainsOf(o.name, o.journal.Replica, state)
+	o.recountPending(m.GetRemains().Log)
+	return m
+}
+
+// recountPending brings the summaries of a log's uncommitted entries up to date. Nobody has been sent those, and no later owner could recount them.
+func (o *Owner) recountPending(log *logpb.Log) {
+	for _, pending := range o.journal.Uncommitted() {
+		if len(pending.Summaries) == 0 || pending.Position < log.First {
+			continue
+		}
+		i, stored := pending.Position-log.First, new(logpb.Entry)
+		if err := proto.Unmarshal(log.Records[i].Entry, stored); err != nil {
+			panic(err) // This owner has encoded it.
+		}
+		stored.Summaries = o.summaries.anew(pending)
+		log.Records[i] = &logpb.Record{Entry: mustMarshal(stored)}
+	}
 }
 
 // Remains hands a standby's copy back to a store that has lost the room, and has not heard from its owner.

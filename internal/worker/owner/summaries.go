@@ -324,6 +324,13 @@ func (s *summaries) recount(slow replica.Proposal) bool {
 	if len(slow.Summaries) == 0 || s.clock()-slow.At < recountAfter || s.state.Version() < version.Recounts {
 		return false
 	}
+	recount := &logpb.Recount{Position: slow.Position, Summaries: s.anew(slow)}
+	s.journal.propose(&logpb.Entry{Detail: &logpb.Entry_Recount{Recount: recount}})
+	return true
+}
+
+// anew returns the summaries of an entry that is yet to take effect, as of now.
+func (s *summaries) anew(slow replica.Proposal) []*signalpb.Summary {
 	all := slices.Clone(slow.Summaries)
 	for i, first := range all {
 		// Somebody whose join was as slow has had no media.
@@ -339,8 +346,7 @@ func (s *summaries) recount(slow replica.Proposal) bool {
 			}
 		}
 	}
-	s.journal.propose(&logpb.Entry{Detail: &logpb.Entry_Recount{Recount: &logpb.Recount{Position: slow.Position, Summaries: all}}})
-	return true
+	return all
 }
 
 // ofInterrupted returns the summaries of the sessions that a new era has ended. If their owner is lost, the log may be an old copy,
