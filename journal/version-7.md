@@ -71,7 +71,7 @@ Two models that wrote none of the changes read each changed fault test. They pla
 
 **LiveKit's clients**
 
-- `rtc-node` gave up a resume 2 s after a plain stop of its gateway under load, and lost five packets.
+- `rtc-node` gave up a resume 2 s after a plain stop of its gateway under load, and lost five packets. It did not repeat in 12 such stops on a busy machine. A successor now [holds her packets back](bugs/4521-a-rejoin-after-a-stop-repeated-packets.md) meanwhile, so a rejoin should be given those that she is owed.
 - The Go SDK with one connection drops what it sends in the first 50 ms after its join. [No server can prevent that](bugs/4869-the-go-sdk-drops-its-first-packet.md).
 
 **Not played:** wrong clocks, TURN, drains in a WHIP handshake, faults of a webhook's endpoint, and most of the runbook.
