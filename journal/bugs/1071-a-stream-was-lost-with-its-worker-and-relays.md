@@ -50,3 +50,6 @@ That would be a further commit in each such join, to save a session that has yet
 
 **A restart of most store nodes.** The log may then have lost a claim, whose owner used the next block of a player's indexes. The only safe indexes are under a new SSRC, and a player can be told of none. P4 wins.
 `TestAPlayerKeepsItsSessionThroughANewLineageOfTheStore` is still expected to fail.
+
+We later designed a way through a crash that needs no commit. Workers would derive a handshake's seed from their shared key and the session's secret, and a relay would keep the client's flights and play them to a successor.
+It was not built. The same flights would then always give the same keys, so a log that had lost those keys in a restore could take them again with fresh indexes, which breaks P4. The seed would have to depend on the store's history too, and that needs a review of its own.

@@ -15,6 +15,6 @@ With one standby it had no path to her in that second, and so always waited for 
 | Have the first successor log that it changed none | It would spare the wait, for one more entry in every room of every takeover |
 
 **Test.** `seeded.TestASecondCrashSendsNothingOnAnSSRCThatTheFirstSuccessorHadLeft` failed without the fix, with a room's usual blocks.
-Since [bug 4842](4842-a-jammed-worker-changed-ssrcs-unlogged.md), a successor gives new SSRCs only to people who do not resume. So the test now cuts their signalling, and leaves 640 to 860 ms between the crashes. It still fails without the fix.
+Since [bug 4842](4842-a-jammed-worker-changed-ssrcs-unlogged.md), a successor gives new SSRCs only to people who do not resume. So the test now cuts their signalling, and leaves 640 to 860 ms between the crashes. No successor changes an SSRC unasked in its first 500 ms any more, so the old gaps would test nothing. It still fails without the fix.
 
 **Cost.** After two crashes within a second, media waits for a round trip through a gateway, or for half a second without one.

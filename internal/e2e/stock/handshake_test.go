@@ -83,3 +83,13 @@ func TestSessionsOutlastADrainInTheMidstOfTheirHandshakes(t *testing.T) {
 	s.flows("after the drain", settled)
 	s.wantNobodyLeft()
 }
+
+// To ask for that flight again would all but stop ffmpeg.
+func TestAnEncoderWhoseLastFlightIsLostStreams(t *testing.T) {
+	t.Parallel()
+	s := newStudio(t, cluster.Config{Workers: 1, Gateways: 1, Relays: 1})
+	d := s.addDoor(&door{flight: 4, lose: true})
+	s.publishWithFFmpegAt(d.url+"/v1/whip", "encoder", playable)
+	s.watch("encoder")
+	s.flows("with no last flight", settled)
+}

@@ -108,6 +108,14 @@ func (h *Handshake) Done() bool { return h.expect == nil }
 // Finishing reports that this end has said all, so that the peer may be done.
 func (h *Handshake) Finishing() bool { return h.cfg.Client && h.master != nil }
 
+// Conclude ends a handshake that is Finishing without the peer's last flight, as in RFC 7918. The peer has signed its share,
+// and the keys cover the transcript, so nobody else has them.
+func (h *Handshake) Conclude() {
+	if h.Finishing() {
+		h.expect = nil
+	}
+}
+
 // Flight returns a datagram with this end's latest messages, or nil if it has none.
 func (h *Handshake) Flight() []byte { return h.out.datagram() }
 

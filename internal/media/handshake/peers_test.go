@@ -184,6 +184,15 @@ func TestASilentClientsHandshakeEndsInTime(t *testing.T) {
 }
 
 func TestADistantEncoderIsSentNothingOnceItIsDone(t *testing.T) {
+	meetEncoder(t, func(lastFlight []byte) []byte { return lastFlight })
+}
+
+func TestAnEncodersMediaStandsInForItsLostLastFlight(t *testing.T) {
+	meetEncoder(t, func([]byte) []byte { return []byte{0x80, 111, 0, 1} })
+}
+
+// meetEncoder has one datagram arrive once the encoder is done.
+func meetEncoder(t *testing.T, arrives func(lastFlight []byte) []byte) {
 	const roundTrip = 900 * time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
 		server, shared := must(NewServer(func() func() { return func() {} })), &Shared{MACs: func([]byte) [][sha256.Size]byte { return make([][sha256.Size]byte, 1) }}
@@ -195,7 +204,7 @@ func TestADistantEncoderIsSentNothingOnceItIsDone(t *testing.T) {
 			Send: func(datagram []byte) { worker.Receive(datagram) },
 			Agreed: func(_ index.Material, lastFlight [][]byte) {
 				done.Store(true)
-				time.AfterFunc(roundTrip, func() { worker.Receive(lastFlight[0]) })
+				time.AfterFunc(roundTrip, func() { worker.Receive(arrives(lastFlight[0])) })
 			},
 		})
 		worker = server.Start(Client{

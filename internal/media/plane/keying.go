@@ -43,9 +43,14 @@ func (p *peer) callPassiveClient() {
 // keepEarly takes media that cannot be decrypted yet. A passive client has the handshake's last word, so it cannot be
 // made to wait for the log. What it sends first is a keyframe, and an encoder makes no other on request.
 func (p *peer) keepEarly(datagram []byte) {
-	if k := &p.keying; p.handle.Transport.Passive && k.session != nil && len(k.early) < maxEarly {
-		k.early = append(k.early, bytes.Clone(datagram))
+	k := &p.keying
+	if !p.handle.Transport.Passive || k.session == nil || len(k.early) == maxEarly {
+		return
 	}
+	if len(k.early) == 0 {
+		k.session.Receive(datagram)
+	}
+	k.early = append(k.early, bytes.Clone(datagram))
 }
 
 // newHandshakeLimit keeps a participant from taking the turns of others. All of its transports share one.
