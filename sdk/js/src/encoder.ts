@@ -23,7 +23,7 @@ export async function forceKeyframe(sender: RTCRtpSender, layers: readonly boole
   if (!understood) await restart(sender);
 }
 
-/** Stops a sender's layers and starts them again. The browser drops the packets that have yet to leave, and makes a keyframe. */
+/** Stops a sender's layers and starts them again, which makes a keyframe. The browser usually drops the packets that have yet to leave. */
 export async function restart(sender: RTCRtpSender, changes: RTCRtpEncodingParameters = {}): Promise<void> {
   const parameters = sender.getParameters();
   for (const on of [false, true]) {
@@ -32,6 +32,17 @@ export async function restart(sender: RTCRtpSender, changes: RTCRtpEncodingParam
       Object.assign(each, changes, { active: on && !!parameters.encodings[layer]?.active });
     await sender.setParameters(next);
   }
+}
+
+/** Has a screen's sender drop what has yet to leave, and make a small keyframe. */
+export async function beginSketch(sender: RTCRtpSender): Promise<void> {
+  await restart(sender, { scaleResolutionDownBy: sketchScale });
+  const { track } = sender;
+  if (!track) return;
+  // After a crash a restart can leave Chromium's queue as it is. A new kind of content has it build the stream anew.
+  const hint = track.contentHint;
+  track.contentHint = hint === "motion" ? "detail" : "motion";
+  track.contentHint = hint;
 }
 
 /** Chromium captures a still screen only about once a second, and whenever its track gains a reader. */
@@ -44,6 +55,7 @@ export async function sketched(sender: RTCRtpSender): Promise<void> {
   const whole = sender.track?.getSettings().width ?? 0;
   const isSmall = ({ type, frameWidth = whole }: RTCOutboundRtpStreamStats) =>
     type === "outbound-rtp" && frameWidth < whole;
+  captureNow(sender);
   for (const until = performance.now() + sketchTimeoutMs; performance.now() < until; ) {
     await sleep(sketchPollMs);
     if ([...(await sender.getStats()).values()].some(isSmall)) return;

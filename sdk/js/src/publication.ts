@@ -1,6 +1,6 @@
 import { checkLiveTrack, checkType } from "./arguments.js";
 import { CodecChoice, hasCodec, ratesFor, setCodec } from "./codecs.js";
-import { captureNow, forceKeyframe, restart, sketched, sketchScale } from "./encoder.js";
+import { beginSketch, captureNow, forceKeyframe, restart, sketched, sketchScale } from "./encoder.js";
 import { backOff, LanternError } from "./errors.js";
 import { Encryption, type Event, type Track } from "./gen/signalpb/room_pb.js";
 import { type Encoding, fitLayers, outgrows, planLayers, shrinkLowest } from "./layers.js";
@@ -254,8 +254,7 @@ export class Outlet implements Publication {
     this.#sketching = true;
     try {
       await peer.adjust(mid, async (sender) => {
-        await restart(sender, { scaleResolutionDownBy: sketchScale });
-        captureNow(sender);
+        await beginSketch(sender);
         made = sketched(sender);
       });
       await made;
