@@ -298,7 +298,8 @@ func TestAPageThatACrashHasCutIsShownWithinTwoSeconds(t *testing.T) {
 // libwebrtc keeps 2,048 packets by their sequence numbers, and drops them all if one falls on the cut frame's.
 func TestWhatFollowsACutPageKeepsClearOfItInABrowsersBuffer(t *testing.T) {
 	const buffer, sent = 2048, 250
-	for name, restFirst := range map[string]bool{"a keyframe": false, "the rest, and then a keyframe": true} {
+	// The rest of a page that is older than a successor fetches is refused.
+	for name, age := range map[string]time.Duration{"a keyframe": 0, "the rest, and then a keyframe": 10 * ms, "an old rest, and then a keyframe": time.Second} {
 		for earlier := range 8 {
 			s := newStudio(t)
 			c, viewer := s.simulcast(signalpb.Source_SOURCE_SCREEN, 10), s.join(0, resumes)
@@ -307,11 +308,11 @@ func TestWhatFollowsACutPageKeepsClearOfItInABrowsersBuffer(t *testing.T) {
 			c.packets[0] = 300
 			page := c.shoot()[0]
 			c.send(page[:sent]...)
-			s.wait(10 * ms)
+			s.wait(age)
 			before := viewer.from(c.layers[0])
 			c.logged.Progress.CrashedUs, viewer.logged.Progress.CrashedUs = s.now.Microseconds(), s.now.Microseconds()
 			s.crash(10 * ms)
-			if restFirst {
+			if age > 0 {
 				c.send(page[sent:]...)
 			}
 			s.wait(100 * ms)

@@ -46,7 +46,8 @@ The default is [VP8 again](4140-a-still-screen-in-av1.md). A whole page cannot b
 | Part | What it does |
 | --- | --- |
 | A *sketch* | When a crash has cut a frame, the SDK restarts the encoder at half the width. That keyframe has about 70 KB. Once it is encoded, the SDK goes back to the full size. It does the same if a keyframe of over 150 KB is made just after a crash, for a viewer who cannot resume |
-| A new capture | Chromium captures a still tab about once a second, but also whenever its track gains a reader. So the SDK adds one for an instant, before each of the two keyframes. Without that, two kills of four waited a second, and sent all of the cut frame meanwhile |
+| A new capture | Chromium captures a still tab about once a second, but also whenever its track gains a reader. So the SDK adds one for an instant, every 50 ms until the sketch is made and once more for the full page. Without that, two kills of four waited a second, and sent all of the cut frame meanwhile |
+| A new stream | A restart left the cut frame in Chromium's queue in about a third of the kills. A change of `contentHint`, there and back, has it build the stream anew, which always drops that. It resets some of the sender's statistics |
 | Room in the viewer's buffer | A screen's slot now always goes on just past the place where the last owner stopped, modulo 2,048. It did so only if it resumed, and then kept only 200 packets clear. That leaves up to 2,047 indexes of its block unused |
 
 `test/screen.measure.ts` now kills the worker once a fifth of a page has left. These are eight kills each, on three shared cores, with 80 ms added.
@@ -59,10 +60,11 @@ The default is [VP8 again](4140-a-still-screen-in-av1.md). A whole page cannot b
 
 **Cost.** Small text cannot be read in the sketch, and the full page comes about half a second later than it would at best without one. A video element that takes its size from its picture shrinks for that time.
 
-**What failed.** A pause of 50 ms between the stop and the start gained nothing. A change of `contentHint` makes Chromium build the stream anew, which did no better than the new capture, and resets the sender's statistics.
+**What failed.** A pause of 50 ms between the stop and the start gained nothing.
+The first version of this fix failed its own test in CI. A slot kept clear only while it was waiting to resume, and it stopped waiting when the worker refused the rest of an old frame. It now waits for its keyframe.
 In VP9 and AV1 a restart did not always drop the queue, and AV1's sketch took 2.3 to 2.7 s.
 
 **Left.** A lossy link, AV1 and H.264, and presenters without the SDK. A page that is still being encoded at the crash is sent whole, and takes as long as with no fault.
 
-**Tests.** `sdk/js/test/screen.test.ts`, `gate/recent.test.ts`, and `TestWhatFollowsACutPageKeepsClearOfItInABrowsersBuffer`, which failed in 4 of its 16 calls.
+**Tests.** `sdk/js/test/screen.test.ts`, `gate/recent.test.ts`, and `TestWhatFollowsACutPageKeepsClearOfItInABrowsersBuffer`, which failed in 7 of its 24 calls.
 `TestAPageThatACrashHasCutIsShownWithinTwoSeconds` is still expected to fail. Its publisher finishes the cut frame, as one without the SDK does.

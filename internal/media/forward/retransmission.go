@@ -180,7 +180,13 @@ func (l *layer) forgoRetransmission(now time.Duration) {
 	l.in.retransmission = retransmission{}
 	l.requestKeyframe(true, now)
 	for _, s := range l.track.watchers {
-		s.pending = s.pending && int(s.mapping.layer) != l.number
+		switch {
+		case !s.pending || int(s.mapping.layer) != l.number:
+		case l.track.screen():
+			s.stuck = true // It stays pending, since its keyframe must keep clear of the frame that was cut.
+		default:
+			s.pending = false
+		}
 	}
 }
 

@@ -6,7 +6,7 @@ import { sleep } from "./timing.js";
 export const sketchScale = 2;
 /** A still screen is captured about once a second. */
 const sketchTimeoutMs = 2000;
-const sketchPollMs = 25;
+const sketchPollMs = 50;
 
 /** A browser ignores a keyframe request from the network for 300 ms after the last, but not one from the page. */
 export async function forceKeyframe(sender: RTCRtpSender, layers: readonly boolean[]): Promise<void> {
@@ -55,8 +55,9 @@ export async function sketched(sender: RTCRtpSender): Promise<void> {
   const whole = sender.track?.getSettings().width ?? 0;
   const isSmall = ({ type, frameWidth = whole }: RTCOutboundRtpStreamStats) =>
     type === "outbound-rtp" && frameWidth < whole;
-  captureNow(sender);
   for (const until = performance.now() + sketchTimeoutMs; performance.now() < until; ) {
+    // A picture that comes while the stream is being built is lost.
+    captureNow(sender);
     await sleep(sketchPollMs);
     if ([...(await sender.getStats()).values()].some(isSmall)) return;
   }
