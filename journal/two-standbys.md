@@ -64,3 +64,11 @@ A worker's loss changes the standbys of half as many rooms again, at the same pa
 - With only two zones the second standby is in the owner's. If a move then replaces the first, and the owner's zone is lost before the routes have arrived, clients need a gateway.
 - Clients confirm only the first standby. So a new second is [posted to everybody twice](bugs/4611-a-new-second-standby-was-not-posted.md). Somebody behind a frozen gateway who loses both hears of it only at her next gateway, or when the first changes. She keeps her first meanwhile.
 - Released clients and workers keep one pair. Their people may need a gateway if the owner crashes within a second of the naming of a new first standby, as before a planned move, since the room then [goes to the second](bugs/4610-a-takeover-went-to-an-unpaired-second.md).
+
+## Two doubts that we looked into
+
+**A crash can give a room to a worker that an operator has drained.** That is meant, since its clients have a pair with it, and it passes the room on with no gap. The risk is that the operator switches it off once it shows no rooms.
+In placement's model, with 4 to 30 workers, it stood by for no room from 0.6 s after that. `TestADrainedWorkerStandsByForNoRoomASecondAfterItIsEmpty` keeps it so, and we changed nothing.
+
+**One rule will not do for `checkingFirst` and `onlySecondPaired`.** The longer doubt alone is [bug 4610](bugs/4610-a-takeover-went-to-an-unpaired-second.md). The shorter alone would replace the only standby known to people who are behind a silent gateway and read no routes in their media.
+No test showed that, so we added `TestTheSecondStandbyIsKeptWhileASilentGatewaysPeopleKnowNoOther`.

@@ -37,3 +37,6 @@ Neither is proved for the three runs above, since a seed does not repeat their t
 
 Three workers failed or stood still at the moment of the SIGTERM, just after faults of the store's nodes and a gateway. The worker's first room left after 11 s.
 That fits what [bug 3120](3120-a-drain-paused-for-one-crash.md) left: drains pause for 10 s when a zone seems lost, and a drain's relay can take 10 s more.
+
+**It is still open.** Both waits protect people. The pause spares those behind the lost zone's gateways a gap of about 0.7 s, and the relay keeps the media of a listener who sends only reports.
+The relay could skip people who were silent before the drain, but one who vanishes at the last moment would still hold it, so we did not build that. `placement.TestAWorkerThatIsToldToStopAsAZoneIsLostIsGoneIn20Seconds` is marked.
