@@ -25,18 +25,26 @@ const (
 	fewestLostPeople = 3
 	// Over these shares of its people must have lost a worker, in one in lostRoomShare of its rooms.
 	lostShare, lostShareInJam, lostRoomShare = 0.5, 0.9, 3
-	// For linkMemory after its clients have suffered, a worker is avoided from linkShare of the load that it had then.
+	// For linkMemory after its clients have suffered, a worker is avoided from linkShare of the load or the traffic that it had then.
 	linkMemory, linkShare = 30 * time.Minute, 0.6
 )
 
 // linkLimit is all that is known of the size of a worker's link. It only steers rooms, and refuses nobody, since the trouble may have passed.
 type linkLimit struct {
-	load  float64
-	until time.Time
+	// The load also counts newcomers, and the bytes do not change with the machine's speed.
+	load, bytesPerSecond float64
+	until                time.Time
 }
 
-func (l linkLimit) near(now time.Time, load float64) bool {
-	return now.Before(l.until) && load > linkShare*l.load
+func (w *Worker) nearLinkLimit() bool {
+	l := &w.link
+	sendsAsMuch := l.bytesPerSecond > 0 && w.work.BytesPerSecond() > linkShare*l.bytesPerSecond
+	return w.monitor.now.Before(l.until) && (sendsAsMuch || w.work.Load() > linkShare*l.load)
+}
+
+// LinkIsTight reports that more rooms would probably suffer on the worker's link. That is worse than other reasons to avoid it.
+func (w *Worker) LinkIsTight() bool {
+	return w.Sidelined() && w.WhySidelined() == WhyImpaired || w.nearLinkLimit()
 }
 
 // diagnose has the sick workers avoided, and emptied too unless they are many.
@@ -55,7 +63,7 @@ func (m *Monitor) diagnose() {
 			if stolen := w.Heartbeat.GetStolen(); stolen >= maxStolen && stolen >= worseFactor*usualStolen() {
 				m.avoidMachine(w)
 			}
-			if w.link.near(m.now, w.work.Load()) && symptom == "" {
+			if w.nearLinkLimit() && symptom == "" {
 				m.avoid(w, whyLink, LeastAvoidance)
 			}
 		}
@@ -77,7 +85,7 @@ func (m *Monitor) diagnose() {
 		case mayEmpty && w.ailing.Lasted(m.now, timeout) && (symptom != WhyImpaired || !w.followsAnotherLink()):
 			m.avoid(w, symptom, MostAvoidance) // With its rooms gone it will look well, and idle.
 			if symptom == WhyImpaired && !w.Sidelined() {
-				w.link = linkLimit{w.work.Load(), m.now.Add(linkMemory)}
+				w.link = linkLimit{w.work.Load(), w.work.BytesPerSecond(), m.now.Add(linkMemory)}
 			}
 			if !w.Sidelined() {
 				w.backOff.emptiedSince = m.now

@@ -15,6 +15,8 @@ type Workload interface {
 	Participants() int
 	// Load is the share of the worker that will be in use once the planned moves are over.
 	Load() float64
+	// BytesPerSecond is what this shard's rooms will then send.
+	BytesPerSecond() float64
 	Draining() bool
 	// Listed reports whether gateways have been told of the worker.
 	Listed() bool

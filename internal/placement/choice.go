@@ -29,6 +29,7 @@ const (
 	penaltyMemory      = 1.5
 	penaltyNear        = 2
 	penaltyAvoided     = 3
+	penaltyTightLink   = 4.5
 	penaltyTight       = 8
 	penaltyFlaw        = 10
 	penaltyVictim      = 10
@@ -97,6 +98,8 @@ func (p *Placer) rank(w *worker, r *room) float64 {
 	switch {
 	case w.overloadedBy(r) || !w.fits(r.present()):
 		rank += 2 * penaltyAvoided
+	case w.LinkIsTight():
+		rank += penaltyTightLink
 	case w.Avoided():
 		rank += penaltyAvoided
 	case w.shortOfMemory():

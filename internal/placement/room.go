@@ -24,7 +24,7 @@ type demand struct {
 	// now adds the people whom no report covers yet, and the seats that were announced. Soon adds those who seem about to come.
 	now, soon need
 	// traffic is that of the people who have been measured.
-	traffic float64
+	traffic, bytesPerSecond float64
 	// young has the people of the rooms that are too new for any report to cover them, and as much of their cost as has shown.
 	young need
 }
@@ -32,7 +32,7 @@ type demand struct {
 func (d *demand) add(other demand, sign float64) {
 	*d = demand{
 		d.measured.plus(other.measured.times(sign)), d.now.plus(other.now.times(sign)), d.soon.plus(other.soon.times(sign)),
-		d.traffic + sign*other.traffic, d.young.plus(other.young.times(sign)),
+		d.traffic + sign*other.traffic, d.bytesPerSecond + sign*other.bytesPerSecond, d.young.plus(other.young.times(sign)),
 	}
 }
 
@@ -42,8 +42,7 @@ type room struct {
 	measurement measurement
 	demand
 	// weight is the share of its owner that it will soon take.
-	weight         float64
-	bytesPerSecond float64
+	weight float64
 	// opening is newRoomSize as a meeting begins, and then fades.
 	opening float64
 

@@ -358,3 +358,46 @@ func TestTheFirstToStutterInAStarvedFleetIsNotEmptied(t *testing.T) {
 	first.stallMs = 600
 	f.expectWithin(f.emptied(first), 2*time.Second, 3*time.Second)
 }
+
+// narrowFleet has two workers, of which the first has just been emptied, since its link is full at 600 people.
+func narrowFleet(t *testing.T, cost float32) (f *fleet, narrow *member) {
+	f = newFleet(t, 2)
+	f.bytesEach, narrow = 10_000, f.members[0]
+	f.setCost(cost)
+	f.populate(120, 10)
+	f.run(5 * time.Second)
+	narrow.impaired = true
+	f.emptied(narrow)
+	narrow.impaired = false
+	return f, narrow
+}
+
+// Bug 4823.
+func TestAWorkerThatIsOnlyAvoidedDoesNotFillAnothersNarrowLink(t *testing.T) {
+	f, narrow := narrowFleet(t, 1.0/testCapacity)
+	f.members[1].stolen = 0.5
+	f.run(health.MostAvoidance / 2)
+	if f.roomsOn(narrow) > 0 || len(f.moves) > 60 {
+		t.Errorf("the worker that is kept empty has %d rooms, after %d moves", f.roomsOn(narrow), len(f.moves))
+	}
+	f.run(health.MostAvoidance)
+	for range 10 {
+		f.populate(4, 10)
+	}
+	if people := f.people()[narrow]; people > 450 {
+		t.Errorf("it has %d people again", people)
+	}
+}
+
+// Bug 4823. A worker's load is mostly CPU, and the same calls take more of that while its machine is busy.
+func TestALinksSizeIsRememberedThoughItsCallsHaveBecomeCheaper(t *testing.T) {
+	f, narrow := narrowFleet(t, 1.5/testCapacity)
+	f.setCost(0.5 / testCapacity)
+	f.run(2 * health.MostAvoidance)
+	for range 10 {
+		f.populate(4, 10)
+	}
+	if people := f.people()[narrow]; people > 450 || people < 300 {
+		t.Errorf("it has %d people again", people)
+	}
+}

@@ -60,9 +60,10 @@ type workload struct {
 	placer *Placer
 }
 
-func (w workload) Rooms() int        { return len(w.rooms) }
-func (w workload) Participants() int { return w.participants }
-func (w workload) Load() float64     { return w.now.cost / max(w.capacity.cost, 1) }
-func (w workload) Draining() bool    { return w.draining() }
-func (w workload) Listed() bool      { return w.listed }
-func (w workload) OnTrial() bool     { return w.lent != nil }
+func (w workload) Rooms() int              { return len(w.rooms) }
+func (w workload) Participants() int       { return w.participants }
+func (w workload) Load() float64           { return w.now.cost / max(w.capacity.cost, 1) }
+func (w workload) BytesPerSecond() float64 { return w.bytesPerSecond }
+func (w workload) Draining() bool          { return w.draining() }
+func (w workload) Listed() bool            { return w.listed }
+func (w workload) OnTrial() bool           { return w.lent != nil }
