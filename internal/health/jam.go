@@ -5,10 +5,12 @@ import (
 	"time"
 )
 
-// In a jam, clients suffer on so many workers that the cause lies between them and the whole fleet, or in links
+// In a jam, clients suffer on so many busy workers that the cause lies between them and the whole fleet, or in links
 // that are all full alike. Every move, and every newcomer, then adds packets and cures nothing.
 
 const (
+	// busyLoad is the least at which a worker may be helping to fill a network. Below it, a few people with poor links of their own are likelier.
+	busyLoad = 0.2
 	// chokeMemory is how long the network is taken to be at its limit after a jam has choked a worker.
 	// Refused joins and paused tiles soon hide a jam, and to empty one worker would bring it back.
 	chokeMemory = MostAvoidance
@@ -19,13 +21,14 @@ const (
 // Jammed reports whether there is one.
 func (m *Monitor) Jammed() bool { return m.jammed }
 
+// Busy reports whether the worker has enough traffic to have a part in a jam.
+func (w *Worker) Busy() bool { return w.Heartbeat.GetLoad() >= busyLoad }
+
 // Choked reports that a worker's calls have suffered from a jam for seconds, so that it should take nobody more.
-func (w *Worker) Choked() bool { return w.monitor.atNetworksLimit() && w.Heartbeat.GetChoked() }
+func (w *Worker) Choked() bool { return w.monitor.LatelyChoked() && w.Heartbeat.GetChoked() }
 
 // LatelyChoked reports that a jam has choked some worker within chokeMemory.
 func (m *Monitor) LatelyChoked() bool { return m.now.Sub(m.chokedAt) < chokeMemory }
-
-func (m *Monitor) atNetworksLimit() bool { return m.jammed || m.LatelyChoked() }
 
 // ClearedSince reports that the worker was being emptied at a time, for what has turned out to be a jam.
 func (w *Worker) ClearedSince(t time.Time) bool {
@@ -43,7 +46,8 @@ func (w *Worker) followsAnotherLink() bool {
 
 // noticeJam also takes back the findings against the workers that showed a jam first. The fleet needs their links.
 func (m *Monitor) noticeJam() {
-	m.jammed = m.sufferingIsShared()
+	m.widespread = m.sufferingIsShared((*Worker).Alive)
+	m.jammed = m.widespread && m.sufferingIsShared((*Worker).Busy)
 	if !m.jammed {
 		return
 	}
@@ -57,7 +61,8 @@ func (m *Monitor) noticeJam() {
 	}
 }
 
-func (m *Monitor) sufferingIsShared() bool {
+// sufferingIsShared reports that clients suffer on many of the workers that count, and not just in one zone or host of several.
+func (m *Monitor) sufferingIsShared(counts func(*Worker) bool) bool {
 	var suffering []*Worker
 	fleet := 0
 	for _, w := range m.workers {
@@ -65,7 +70,7 @@ func (m *Monitor) sufferingIsShared() bool {
 			continue
 		}
 		fleet++
-		if w.Heartbeat.GetSuffering() {
+		if w.Heartbeat.GetSuffering() && counts(w) {
 			suffering = append(suffering, w)
 		}
 	}

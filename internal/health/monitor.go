@@ -40,9 +40,9 @@ type Monitor struct {
 	// inService counts those that the last Judge found awaiting judgement.
 	inService int
 	verdicts  []Verdict
-	// chokedAt is when a jam last had a worker choked.
-	jammed   bool
-	chokedAt time.Time
+	// widespread means that clients suffer on many workers, and jammed that those are busy too. ChokedAt is when a jam last had a worker choked.
+	widespread, jammed bool
+	chokedAt           time.Time
 
 	evidence evidence
 	panel    panel

@@ -129,7 +129,7 @@ func (m *Monitor) symptom(w *Worker, usualStall func() uint32) string {
 	switch {
 	case w.lostByMost() && !w.work.BroughtIn():
 		return WhyUnreachable
-	case w.Heartbeat.GetImpaired() && !m.atNetworksLimit() && !w.work.BroughtIn():
+	case w.Heartbeat.GetImpaired() && !m.widespread && !m.LatelyChoked() && !w.work.BroughtIn():
 		return WhyImpaired
 	case w.Heartbeat.GetStutters() && w.Heartbeat.GetStallMs() >= worseFactor*usualStall():
 		return WhyStutters

@@ -23,8 +23,8 @@ const (
 	targetLoad = 0.6
 	// While others have room, a worker at fullLoad refuses joins once no room has left it for fullTimeout.
 	fullTimeout = 2 * time.Second
-	// After a jam has choked a worker, the fleet's people may grow by this share in a second, and by at least one.
-	growthAfterJam = 0.005
+	// After a jam has choked a worker, a busy one's people may grow by this share in a second, or by so many.
+	growthAfterJam, leastJoinsAfterJam = 0.005, 0.5
 	// Workers are told their limits every limitEvery.
 	limitEvery = 100 * time.Millisecond
 	// LimitLifetime is how long one holds.
@@ -113,11 +113,12 @@ func (p *Placer) limitJoins() {
 	if r.exhausted || unmeasured > spare && p.margin() > 0 {
 		r.crowdAt = p.now
 	}
-	slowed, mostPerSecond := 2*unmeasured > spare || p.now.Sub(r.crowdAt) < fullTimeout, math.Inf(1)
-	if p.Health.LatelyChoked() { // The crowd that was refused would else bring the jam back at once.
-		slowed, mostPerSecond = true, max(growthAfterJam*used.seats, 1)
-	}
+	rush := 2*unmeasured > spare || p.now.Sub(r.crowdAt) < fullTimeout
 	for _, w := range p.workers {
+		slowed, mostPerSecond := rush, math.Inf(1)
+		if p.Health.LatelyChoked() && w.Busy() { // The crowd that was refused would else bring the jam back at once.
+			slowed, mostPerSecond = true, max(growthAfterJam*w.now.seats, leastJoinsAfterJam)
+		}
 		refuse := r.exhausted || w.full.Lasted(p.now, fullTimeout) || w.Choked()
 		if refuse && !w.refuses && w.Alive() {
 			p.plan.Filled = append(p.plan.Filled, Filled{w.Identity, w.load(), load - p.margin(), w.Choked()})
@@ -128,7 +129,7 @@ func (p *Placer) limitJoins() {
 			part := (1/float64(r.workers) + (w.now.cost-w.measured.cost)/max(unmeasured, 1)) / 2
 			// It must last until the next limit. Joins in other shards show only in heartbeats.
 			lasts := limitEvery + time.Duration(min(w.shards()-1, 1))*health.WatchedHeartbeatEvery
-			perSecond := min(part*spare/p.usualCost/lasts.Seconds(), mostPerSecond/float64(r.workers))
+			perSecond := min(part*spare/p.usualCost/lasts.Seconds(), mostPerSecond)
 			p.plan.JoinLimits = append(p.plan.JoinLimits, JoinLimit{w.ID, refuse, perSecond})
 		}
 	}

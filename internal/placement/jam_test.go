@@ -12,6 +12,15 @@ import (
 
 // These tests are of bug 4760.
 
+// loadedFleet has workers with enough load to fill a network, whatever their rooms.
+func loadedFleet(t *testing.T, size int) *fleet {
+	f := newFleet(t, size)
+	for _, m := range f.members {
+		m.idleLoad = 0.25
+	}
+	return f
+}
+
 func jam(members ...*member) {
 	for _, m := range members {
 		m.suffering = true
@@ -42,7 +51,7 @@ func (f *fleet) loseIn(rooms []string) {
 }
 
 func TestAJamRefusesNewcomersWhereCallsSuffer(t *testing.T) {
-	f := newFleet(t, 6)
+	f := loadedFleet(t, 6)
 	f.populate(60, 10)
 	refusing := func() (ids []uint64) {
 		for _, limit := range f.limits() {
@@ -82,7 +91,7 @@ func TestAJamRefusesNewcomersWhereCallsSuffer(t *testing.T) {
 }
 
 func TestForAMinuteAfterAJamJoinsComeSlowlyAndNoWorkerIsEmptied(t *testing.T) {
-	f := newFleet(t, 6)
+	f := loadedFleet(t, 6)
 	f.populate(600, 10)
 	jam(f.members...)
 	f.members[0].choked = true
@@ -107,7 +116,7 @@ func TestForAMinuteAfterAJamJoinsComeSlowlyAndNoWorkerIsEmptied(t *testing.T) {
 }
 
 func TestRoomsGoBackToTheFirstWorkerToShowAJamIfTheOthersAreAsFull(t *testing.T) {
-	f := newFleet(t, 6)
+	f := loadedFleet(t, 6)
 	f.populate(60, 10)
 	first, before := f.members[0], maps.Clone(f.owners)
 	first.suffering, first.impaired = true, true
@@ -123,7 +132,7 @@ func TestRoomsGoBackToTheFirstWorkerToShowAJamIfTheOthersAreAsFull(t *testing.T)
 }
 
 func TestTheFirstWorkerToShowAJamIsPutBackInService(t *testing.T) {
-	f := newFleet(t, 6)
+	f := loadedFleet(t, 6)
 	f.populate(600, 10)
 	first := f.members[0]
 	first.suffering, first.impaired = true, true
@@ -138,7 +147,7 @@ func TestTheFirstWorkerToShowAJamIsPutBackInService(t *testing.T) {
 }
 
 func TestTwoWorkersThatAreImpairedTogetherAreEmptiedOneAfterTheOther(t *testing.T) {
-	f := newFleet(t, 10)
+	f := loadedFleet(t, 10)
 	f.populate(100, 10)
 	f.members[0].impaired, f.members[1].impaired = true, true
 	f.expectWithin(f.emptied(f.members[0]), 0, time.Second)
@@ -146,7 +155,7 @@ func TestTwoWorkersThatAreImpairedTogetherAreEmptiedOneAfterTheOther(t *testing.
 }
 
 func TestInAJamOnlyAWorkerThatNearlyAllHaveLostIsUnreachable(t *testing.T) {
-	f := newFleet(t, 6)
+	f := loadedFleet(t, 6)
 	f.populate(60, 10)
 	jam(f.members...)
 	f.members[0].lost = inEveryRoom(7)
@@ -158,7 +167,7 @@ func TestInAJamOnlyAWorkerThatNearlyAllHaveLostIsUnreachable(t *testing.T) {
 
 // One of the clients' networks is full. Its rooms are on all workers, and too few for any to say that its people suffer.
 func TestRoomsThatAreStrandedOnEveryWorkerStay(t *testing.T) {
-	f := newFleet(t, 8)
+	f := loadedFleet(t, 8)
 	f.populate(240, 10)
 	var stranded []string
 	for i, m := range f.members {
@@ -177,7 +186,7 @@ func TestRoomsThatAreStrandedOnEveryWorkerStay(t *testing.T) {
 }
 
 func TestRoomsBehindFirewallsHoldUpNoLaterRescue(t *testing.T) {
-	f := newFleet(t, 4)
+	f := loadedFleet(t, 4)
 	f.populate(120, 10)
 	var stranded []string
 	for i := range 24 {
@@ -190,7 +199,7 @@ func TestRoomsBehindFirewallsHoldUpNoLaterRescue(t *testing.T) {
 }
 
 func TestOneLargeRoomThatIsStrandedDoesNotEmptyItsWorker(t *testing.T) {
-	f := newFleet(t, 4)
+	f := loadedFleet(t, 4)
 	f.populate(80, 10)
 	owner := f.owners["room-0"]
 	f.resize("room-0", 400)
@@ -202,7 +211,7 @@ func TestOneLargeRoomThatIsStrandedDoesNotEmptyItsWorker(t *testing.T) {
 }
 
 func TestAJamThatHoldsUpLinksBetweenServersFailsNoWorker(t *testing.T) {
-	f := newFleet(t, 6)
+	f := loadedFleet(t, 6)
 	f.populate(60, 10)
 	jam(f.members...)
 	f.members[0].impaired = true
@@ -225,8 +234,38 @@ func TestAJamThatHoldsUpLinksBetweenServersFailsNoWorker(t *testing.T) {
 
 func TestClientsWhoSufferALittleEverywhereSlowNoVerdict(t *testing.T) {
 	f := newWatchedFleet(t, 6, 1)
+	f.setCost(0.001)
 	jam(f.members...)
 	f.run(time.Second)
 	f.stop(f.members[0])
 	f.expectWithin(f.emptied(f.members[0]), health.QuickAfter, health.QuickAfter+TickEvery)
+}
+
+// Bug 4824. A class on one worker has a poor network of its own, and so have most people of a small meeting on another.
+func TestAFewPoorClientsKeepNobodyOutOfAnIdleFleet(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(3, 12)
+	jam(f.members[:2]...)
+	f.members[0].impaired, f.members[0].choked = true, true
+	f.run(5 * time.Second)
+	if limits := f.limits(); limits != nil {
+		t.Errorf("joins are limited: %+v", limits)
+	}
+	f.members[2].lost = inEveryRoom(7)
+	f.expectWithin(f.emptied(f.members[2]), 0, rescueTimeout)
+	f.members[1].cutOff(true)
+	f.expectWithin(f.emptied(f.members[1]), health.FailAfter, health.FailAfter+TickEvery)
+}
+
+func TestAnIdleWorkerTakesJoinsFreelyAfterAJam(t *testing.T) {
+	f := loadedFleet(t, 6)
+	idle := f.members[5]
+	idle.idleLoad = 0
+	f.populate(5, 10)
+	jam(f.members[:5]...)
+	f.members[0].choked = true
+	limits := f.limits()
+	if len(limits) != 5 || slices.ContainsFunc(limits, func(l JoinLimit) bool { return l.Worker == idle.id() }) {
+		t.Errorf("the limits are %+v", limits)
+	}
 }

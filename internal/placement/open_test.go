@@ -12,7 +12,7 @@ import (
 // Bug 4760. The first jam is all that shows how much the network carries, and placement forgets that.
 func TestAFleetDoesNotGrowIntoTheSameJamAgain(t *testing.T) {
 	knownbug.Expect(t, "joins are let in")
-	f := newFleet(t, 6)
+	f := loadedFleet(t, 6)
 	f.populate(600, 10)
 	for _, jammed := range []bool{true, false} { // Paused tiles soon hide it.
 		for _, m := range f.members {

@@ -100,13 +100,13 @@ func (p *Placer) recallRooms(from *worker) {
 	}
 }
 
-// usuallyStranded returns how many stranded rooms three quarters of the workers have at least. It leaves
+// usuallyStranded returns how many stranded rooms three quarters of the busy workers have at least. It leaves
 // out those that have been moved for that before, since a room behind a firewall stays so for its whole meeting.
 func (p *Placer) usuallyStranded() int {
 	movedBefore := func(r *room) bool { return p.now.Sub(r.rescuedAt) <= rescueMemory }
 	var counts []int
 	for _, w := range p.workers {
-		if w.Alive() && w.participants > 0 {
+		if w.Alive() && w.Busy() {
 			counts = append(counts, len(slices.DeleteFunc(p.stranded(w), movedBefore)))
 		}
 	}

@@ -49,7 +49,7 @@ type Heartbeat struct {
 	Impaired bool `protobuf:"varint,11,opt,name=impaired,proto3" json:"impaired,omitempty"`
 	// That has lately gone on for seconds without a break.
 	Choked bool `protobuf:"varint,980,opt,name=choked,proto3" json:"choked,omitempty"`
-	// A quarter of its clients have lately suffered, though perhaps too few or too briefly for `impaired`.
+	// Most of its clients have lately suffered, though perhaps too few or too briefly for `impaired`.
 	// If many workers say so, the cause is none of theirs.
 	Suffering bool `protobuf:"varint,22,opt,name=suffering,proto3" json:"suffering,omitempty"`
 	// The next heartbeat on this link comes within this time. If it is 0, that is 200 ms with observers.

@@ -12,8 +12,8 @@ const (
 	minImpairedPeople, minImpairedRooms = 10, 2
 	// That must outlast the queues that a takeover's keyframes leave on everybody's own link.
 	impairmentTimeout = 500 * time.Millisecond
-	// Fewer people, one in sufferingShare, for less time, are enough to show that another worker's trouble is shared.
-	minSufferingPeople, sufferingShare, sufferingTimeout = 3, 4, impairmentTimeout / 2
+	// Fewer people, for less time, are enough to show that another worker's trouble is shared.
+	minSufferingPeople, sufferingTimeout = 3, impairmentTimeout / 2
 	// A worker is choked once its impairment has lasted for longer than one burst is remembered of each client.
 	chokeTimeout = 2500 * time.Millisecond
 	// It counts as impaired for this long afterwards, as video that has been cut back suffers no more.
@@ -29,7 +29,7 @@ type tally struct{ people, measured, rooms, measuredRooms int32 }
 type impairment struct {
 	// The link counts as impaired until the first, as choked until the second, and is known to be full until the third.
 	until, chokedUntil, fullUntil instant
-	// Many clients count as suffering until sufferingUntil. They have since sufferingSince, unless that is 0.
+	// Most clients count as suffering until sufferingUntil. They have since sufferingSince, unless that is 0.
 	sufferingUntil instant
 	sufferingSince time.Duration
 	// queueDrops reads the machine's count of sends that found a queue full, and dropped is its last reading.
@@ -114,7 +114,7 @@ func (i *impairment) judge(all tally, now time.Duration) {
 
 func (i *impairment) noteSuffering(all tally, now time.Duration) {
 	switch {
-	case all.people < minSufferingPeople || sufferingShare*all.people < all.measured:
+	case all.people < minSufferingPeople || 2*all.people < all.measured:
 		i.sufferingSince = 0
 	case i.sufferingSince == 0:
 		i.sufferingSince = now
@@ -123,7 +123,7 @@ func (i *impairment) noteSuffering(all tally, now time.Duration) {
 	}
 }
 
-// Suffering reports that a quarter of the worker's clients have lately suffered. It begins before
+// Suffering reports that most of the worker's clients have lately suffered. It begins before
 // Impaired does, and ends after it. Any goroutine may call it.
 func (p *Plane) Suffering() bool { return p.now() < p.impairment.sufferingUntil.get() }
 

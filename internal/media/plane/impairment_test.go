@@ -117,8 +117,7 @@ func TestAWorkerSaysEarlyThatItsClientsSufferAndLateThatItIsChoked(t *testing.T)
 		lasts             time.Duration
 		suffering, choked bool
 	}{
-		"a few":               {10, time.Minute, false, false},
-		"a third":             {33, time.Second, true, false},
+		"a third":             {33, time.Minute, false, false},
 		"most, after a burst": {60, 2200 * time.Millisecond, true, false},
 		"most, for seconds":   {60, 3 * time.Second, true, true},
 	} {
