@@ -86,6 +86,21 @@ func (r *Report) blameThefts() {
 	}
 }
 
+// explainVoid names stolen time as the noise behind a run that is void already. The controls miss what is stolen in short
+// pieces, and the kernel cannot say when that was, so its count turns no violation into a void run.
+func (r *Report) explainVoid() {
+	if r.Void == "" || r.Noise != "" {
+		return
+	}
+	for index, h := range r.Hosts {
+		playsClients := h.Roles == "all" || strings.Contains(h.Roles, share.Clients)
+		if playsClients && h.Stolen > check.NoisyShare {
+			r.Noise = fmt.Sprintf("%s, and %.1f%% of host %d's time was stolen", r.Void, 100*h.Stolen, index)
+			return
+		}
+	}
+}
+
 func (r *Report) writeIncidents(w io.Writer) {
 	if len(r.Incidents) > 0 {
 		say(w, "\nThe gaps that hit most people together:")

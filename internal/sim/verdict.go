@@ -65,6 +65,7 @@ func (c *coordinator) judge(servers *cluster.Cluster, faults *injector, report *
 	report.fill(q.summarize(timeline).Report(&played, timeline), usages, played.Duration)
 	report.Hosts = reportHosts(c.Hosts, servers, usages)
 	report.blameThefts()
+	report.explainVoid()
 	report.nameGateways(servers.Processes(cluster.Gateway))
 	return context.Cause(c.ctx)
 }

@@ -174,8 +174,11 @@ func TestACallSurvivesItsWorkers(t *testing.T) {
 			machine, before, from := standstill.Watch(t), s.losses(ada), time.Now()
 			raw := s.suffer(ada, drain)
 			lost, dropped := gapsLess(machine.Cores(), &ada.person, &s.host.person, from), s.losses(ada)-before
-			if lost.sound >= drainBound || lost.longest() >= crashBound || dropped > 0 && machine.Longest() < drainBound {
-				t.Errorf("a drain cost %v, and %d packets; without the machine's time, %v", raw, dropped, lost)
+			cost := fmt.Sprintf("a drain cost %v, and %d packets; without the machine's time, %v", raw, dropped, lost)
+			if lost.longest() >= crashBound || dropped > 0 && machine.Longest() < drainBound {
+				t.Errorf("%s", cost)
+			} else if lost.sound >= drainBound {
+				machine.MissedBy(lost.sound-drainBound, cost)
 			}
 			drains = append(drains, lost.longest())
 		}

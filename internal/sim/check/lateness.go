@@ -15,9 +15,9 @@ const (
 	// stoppedFor is how much of the verdictLag before a verdict a worker's core must have lost to have caused it.
 	// The quickest verdict takes 70 ms of silence, of which a heartbeat's interval and the control's nap may hide 20.
 	stoppedFor, verdictLag = 50 * time.Millisecond, 500 * time.Millisecond
-	// A run says nothing of limits on time if over noisyShare of the people's time was discounted,
+	// NoisyShare is how much of the people's time may be discounted. A run says nothing of limits on time if more was,
 	// or if over excusedDrains of those who were drained kept their limit only by that.
-	noisyShare, excusedDrains = 0.02, 0.1
+	NoisyShare, excusedDrains = 0.02, 0.1
 	// After a stop of longStop a worker drops what it has queued. For afterStop, more than that stop's own time may be its doing.
 	longStop, afterStop = 300 * time.Millisecond, time.Second
 )
@@ -198,7 +198,7 @@ func (r *Report) weighNoise(timeline Timeline, sure bool) {
 	}
 	excused := r.RawViolations[SlowDrain] - r.Violations[SlowDrain]
 	switch {
-	case r.DiscountedRatio > noisyShare:
+	case r.DiscountedRatio > NoisyShare:
 		r.Noise = fmt.Sprintf("the controls show that the machines took %.1f%% of the people's time", 100*r.DiscountedRatio)
 	case float64(excused) > excusedDrains*float64(drained):
 		r.Noise = fmt.Sprintf("the controls show that the machines held up %d of the %d people who were drained", excused, drained)

@@ -17,6 +17,8 @@ type Test interface {
 type Watcher struct {
 	t     Test
 	began time.Time
+	// stolen is the kernel's count for each core at that moment.
+	stolen map[int]time.Duration
 }
 
 // Watch starts to measure.
@@ -24,7 +26,7 @@ func Watch(t Test) *Watcher {
 	t.Helper()
 	w := &Watcher{t: t}
 	w.cores()
-	w.began = time.Now()
+	w.began, w.stolen = time.Now(), stolenSoFar()
 	return w
 }
 
