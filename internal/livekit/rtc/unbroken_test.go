@@ -64,6 +64,7 @@ func TestNoPlaceIsWorkedOutBeyondAPacketThatMayHaveHadAnotherSize(t *testing.T) 
 		"a hidden sender":           {`events{position:3 actor:7 ` + large + `}`, 3},
 		"a leaver's small packet":   {`events{position:3 actor:7 message{}} events{position:4 left{participant:7}}`, 4},
 		"a leaver's large packet":   {`events{position:3 actor:7 ` + large + `} events{position:4 left{participant:7}}`, 2},
+		"a hidden leaver's":         {`events{position:3 actor:7 ` + large + `} events{position:4 left{participant:7 hidden:true}}`, 4},
 		"somebody who is now shown": {`events{position:3 joined{id:1}}`, 0},
 	} {
 		if got := placeableThrough(parse(&signalpb.Feed{}, first+c.rest).Events, 3); got != c.want {
