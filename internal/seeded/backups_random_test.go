@@ -140,7 +140,6 @@ func (a *archive) step() {
 
 func randomBackups(seed uint64) *World {
 	a := &archive{desk: deskOf(seed), rulings: map[string]ruling{}}
-	a.w.Store.callsRoll = true
 	a.signedUs = a.w.clock().UnixMicro()
 	a.w.Run(time.Second)
 	a.tryToken("host")

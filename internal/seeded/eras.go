@@ -53,6 +53,7 @@ func (v *venue) newEra(fromBackup bool) {
 			v.backUp()
 		}
 		w.tell("the store begins a new era on the copy")
+		s.skipsRoll = true // The chronicle goes back to the copy, which is the truth only if the room's owner answers too late.
 		w.Seen["eras"]++
 		for _, m := range v.meetings {
 			m.lost = m.lost || m.id > v.backup.newest

@@ -48,7 +48,6 @@ func TestAMeetingKeepsItsLockIfItsOwnerMissesTheRollCall(t *testing.T) {
 // The store loses commits, but none of this room's.
 func TestAStandbysCopyReplacesNoLogThatHasMore(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.w.Store.callsRoll = true
 		d.arrive(d.asking("host"))
 		d.w.Run(standbyLag)
 		d.arrive(d.asking("ada"))
@@ -88,7 +87,6 @@ func TestAStandbyHasAGuestsRemovalAsSoonAsItIsAcknowledged(t *testing.T) {
 
 func TestAMeetingsEndOutlastsAnOwnerThatIsLostWithTheDisks(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.w.Store.callsRoll = true
 		d.arrive(d.asking("host"))
 		d.w.Run(standbyLag)
 		restore := d.backUpDisks()
@@ -152,7 +150,6 @@ func TestALockOutlastsAnOwnerThatHasNoStandbyAndMissesTheRollCall(t *testing.T) 
 	for _, disaster := range []string{"a restore", "a declared restore"} {
 		t.Run(disaster, func(t *testing.T) {
 			atDesk(t, func(d *desk) {
-				d.w.Store.callsRoll = true
 				d.arrive(d.asking("host"))
 				d.w.Run(standbyLag)
 				strike := disasters[disaster](d)
@@ -166,7 +163,6 @@ func TestALockOutlastsAnOwnerThatHasNoStandbyAndMissesTheRollCall(t *testing.T) 
 
 func TestALateOwnerUndoesNothingThatWasDecidedSince(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.w.Store.callsRoll = true
 		d.arrive(d.asking("host"))
 		d.about("heckler", `leave {}`)
 		d.w.Run(standbyLag)
@@ -198,7 +194,6 @@ func TestALateOwnersLockOutlastsAnotherChangeOfPolicy(t *testing.T) {
 
 func TestALateOwnerPassesOnNothingThatHadYetToCommit(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.w.Store.callsRoll = true
 		admission := d.admission("host")
 		admission.Grants.Moderate = true
 		host := d.join(admission)
@@ -214,7 +209,6 @@ func TestALateOwnerPassesOnNothingThatHadYetToCommit(t *testing.T) {
 func TestNoStrangerGetsInBeforeALateOwnerIsHeard(t *testing.T) {
 	knownbug.Expect(t, "a stranger gets in")
 	atDesk(t, func(d *desk) {
-		d.w.Store.callsRoll = true
 		d.arrive(d.asking("host"))
 		d.w.Run(standbyLag)
 		restore := d.backUpDisks()
@@ -230,7 +224,6 @@ func TestWebhookIDsRiseUnderAnOwnerWhoseSuccessorWasLostWithTheLog(t *testing.T)
 
 // The owner was replaced in the history that is lost, and no worker that knows of that is left.
 func (d *desk) loseASuccessorAndItsWebhooks(t *testing.T) {
-	d.w.Store.callsRoll = true
 	app := d.listen(t)
 	d.arrive(d.asking("host"))
 	kept := d.claim().GetEpoch()

@@ -11,7 +11,6 @@ import (
 
 // idleLockedRoom leaves a saved room with a log and no meeting, and returns its worker.
 func (d *desk) idleLockedRoom() *Worker {
-	d.w.Store.callsRoll = true
 	d.makeLocked()
 	d.command(&clusterpb.Command{Change: changeOf(`end {}`)})
 	d.w.Run(2 * time.Second)

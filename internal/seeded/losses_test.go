@@ -34,7 +34,6 @@ func TestAMeetingThatOldDisksBringBackBillsNobodyAgain(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			atDesk(t, func(d *desk) {
-				d.w.Store.callsRoll = true
 				d.arrive(d.asking("ada"))
 				restore := d.backUpDisks()
 				d.endAndForget()
@@ -54,7 +53,6 @@ func TestAfterALossOnlyThoseWhoWereStillThereAreBilled(t *testing.T) {
 	for name, want := range map[string]string{"the standby runs": "bob cy", "the standby is lost too": "cy"} {
 		t.Run(name, func(t *testing.T) {
 			atDesk(t, func(d *desk) {
-				d.w.Store.callsRoll = true
 				ada, _, cy := d.arrive(d.asking("ada")), d.arrive(d.asking("bob")), d.arrive(d.asking("cy"))
 				d.w.Run(standbyLag)
 				restore, resume := d.backUpDisks(), cy.ticketed()
@@ -98,7 +96,6 @@ func TestSomebodyWhoLeftInHerOwnersLastMomentIsNotBilledAgain(t *testing.T) {
 	for phase := time.Duration(0); phase < 200*ms; phase += 15 * ms { // Readings leave with the owner's heartbeats.
 		t.Run(phase.String(), func(t *testing.T) {
 			atDesk(t, func(d *desk) {
-				d.w.Store.callsRoll = true
 				ada, _ := d.arrive(d.asking("ada")), d.arrive(d.asking("bob"))
 				d.w.Run(standbyLag)
 				restore := d.backUpDisks()
@@ -117,7 +114,6 @@ func TestSomebodyWhoLeftInHerOwnersLastMomentIsNotBilledAgain(t *testing.T) {
 
 func TestAPowerCutThatLosesNothingBillsEverybody(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.w.Store.callsRoll = true
 		d.arrive(d.asking("ada"))
 		d.w.Run(standbyLag)
 		d.inTheOutage(d.owner().Kill)
@@ -130,7 +126,6 @@ func TestAPowerCutThatLosesNothingBillsEverybody(t *testing.T) {
 
 func TestANewEraBillsSomebodyWithoutMediaByTheStandbysReadings(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.w.Store.callsRoll = true
 		d.arrive(d.asking("ada"))
 		d.w.Run(standbyLag)
 		d.inTheOutage(d.owner().Kill)
@@ -353,7 +348,6 @@ func TestADrainWhoseClaimCommitsAsTheStoreRebootsKeepsItsKeys(t *testing.T) {
 	knownbug.Expect(t, "the breaks that drop its keys")
 	atDesk(t, func(d *desk) {
 		s := d.w.Store
-		s.callsRoll = true
 		d.arrive(d.asking("ada"))
 		old, successor := d.claim(), d.standby()
 		s.betweenLeaders(func() {

@@ -52,7 +52,7 @@ func (l *timeline) copyDisks() {
 		}
 		l.w.tell("the copy is restored")
 		l.w.Store.Depose(time.Second)
-		if l.w.Store.callsRoll && !ownerDies && l.claim() != nil {
+		if !l.w.Store.skipsRoll && !ownerDies && l.claim() != nil {
 			restore()
 			l.w.Seen["restores under a room that is handed back"]++
 			return
@@ -78,7 +78,7 @@ func (l *timeline) copyDisks() {
 
 // standby returns the worker that would hand the room back in its owner's place, or nil.
 func (l *timeline) standby() *Worker {
-	if stored := l.w.Store.table.Room(l.room); l.w.Store.callsRoll && stored != nil && stored.Standby != nil {
+	if stored := l.w.Store.table.Room(l.room); !l.w.Store.skipsRoll && stored != nil && stored.Standby != nil {
 		return l.w.workerOf(stored.Standby)
 	}
 	return nil
@@ -143,11 +143,12 @@ func (l *timeline) step() {
 	}
 }
 
+// randomRestores has every owner and standby answer too late for the roll call.
 func randomRestores(seed uint64) *World { return playRestores(seed, false) }
 
 func playRestores(seed uint64, callsRoll bool) *World {
 	l := &timeline{desk: &desk{w: New(seed), room: "desk", links: map[*Worker]*simConn{}}, welcome: map[string]*absentee{}}
-	l.w.Store.callsRoll = callsRoll
+	l.w.Store.skipsRoll = !callsRoll
 	l.w.Run(time.Second)
 	l.copyDisks()
 	for range 30 {

@@ -63,6 +63,7 @@ func (d *desk) endEmpty(identity string) {
 
 // loseALaterMeeting restores a copy from before Ada's meeting, which followed some others of its name.
 func (d *desk) loseALaterMeeting(earlier int) (ada *deskSession, resume *clusterpb.Attach) {
+	d.w.Store.skipsRoll = true
 	restore := d.backUp()
 	for range earlier {
 		d.arrive(d.asking("bo"))
@@ -76,6 +77,7 @@ func (d *desk) loseALaterMeeting(earlier int) (ada *deskSession, resume *cluster
 
 // loseAReload restores a copy that has only an earlier session of Ada's, in the same meeting.
 func (d *desk) loseAReload() (ada *deskSession, resume *clusterpb.Attach) {
+	d.w.Store.skipsRoll = true
 	d.arrive(d.asking("host"))
 	d.arrive(d.asking("ada"))
 	restore := d.backUp()
@@ -206,6 +208,7 @@ func TestSomebodyWhomARestoredLogHasJoinsAgain(t *testing.T) {
 		}, (*desk).backUpDisks},
 	} {
 		inBothVersions(t, name, func(t *testing.T, d *desk) {
+			d.w.Store.skipsRoll = true
 			ada := d.arrive(d.asking("ada"))
 			restore := c.backUp(d)
 			resume := c.lose(d, ada).ticketed()

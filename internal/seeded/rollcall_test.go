@@ -35,7 +35,6 @@ func inEachDisaster(t *testing.T, script func(t *testing.T, d *desk, prepare fun
 	for name, prepare := range disasters {
 		t.Run(name, func(t *testing.T) {
 			atDesk(t, func(d *desk) {
-				d.w.Store.callsRoll = true
 				script(t, d, prepare)
 			})
 		})
@@ -100,7 +99,6 @@ func TestTheLatestOwnerHandsARoomBack(t *testing.T) {
 func TestARoomThatIsYoungerThanTheLastHeartbeatIsHandedBack(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		s := d.w.Store
-		s.callsRoll = true
 		d.w.Run(time.Second)
 		s.nextLeaderHeartbeat = d.w.Now + time.Hour
 		d.w.Run(20 * ms)
@@ -125,7 +123,6 @@ func TestALeaderThatFallsInTheRollCallLeavesItToTheNext(t *testing.T) {
 
 func TestAnOwnerThatSleptThroughItsRoomsEndBringsNothingBack(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.w.Store.callsRoll = true
 		d.arrive(d.asking("host"))
 		zombie := d.makeZombie()
 		d.endAndForget()
@@ -141,7 +138,6 @@ func TestAnOwnerThatSleptThroughItsRoomsEndBringsNothingBack(t *testing.T) {
 
 func TestAnOwnerThatMissesTheRollCallReplacesNothing(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.w.Store.callsRoll = true
 		d.arrive(d.asking("host"))
 		restore, late := d.backUpDisks(), d.owner()
 		d.arrive(d.asking("ada"))
@@ -159,7 +155,6 @@ func TestAnOwnerThatMissesTheRollCallReplacesNothing(t *testing.T) {
 
 func TestARoomThatIsHandedBackKeepsItsSavedSettingsAndUsesNoKeyAgain(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.w.Store.callsRoll = true
 		restore := d.backUpDisks()
 		d.command(&clusterpb.Command{Create: true, Change: changeOf(`policy {max_participants: 7}`)})
 		d.arrive(d.asking("ada"))
@@ -195,7 +190,7 @@ func TestANewEraEndsTheSessionsOfARoomThatWasHandedBackWithTheirSummaries(t *tes
 	for name, handedBack := range map[string]bool{"handed back": true, "from an old disk": false} {
 		t.Run(name, func(t *testing.T) {
 			atDesk(t, func(d *desk) {
-				d.w.Store.callsRoll = handedBack
+				d.w.Store.skipsRoll = !handedBack
 				d.arrive(d.asking("ada"))
 				strike := disasters["a declared restore"](d)
 				d.arrive(d.asking("bob"))
@@ -209,7 +204,6 @@ func TestANewEraEndsTheSessionsOfARoomThatWasHandedBackWithTheirSummaries(t *tes
 
 func TestANewEraOnAWholeLogEndsTheSessionsWithTheirSummaries(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.w.Store.callsRoll = true
 		d.arrive(d.asking("ada"))
 		s := d.w.Store
 		s.betweenLeaders(func() { s.restore = func() { s.lineage++ } })
@@ -220,7 +214,6 @@ func TestANewEraOnAWholeLogEndsTheSessionsWithTheirSummaries(t *testing.T) {
 // Nothing is logged of somebody without media, so all that was measured of her must go back with the room.
 func TestAHandBackKeepsWhatWasNotLogged(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.w.Store.callsRoll = true
 		restore := disasters["a restore"](d)
 		id := d.arrive(d.asking("ada")).attached.GetParticipant()
 		d.w.Run(10 * time.Second)
@@ -233,12 +226,11 @@ func TestAHandBackKeepsWhatWasNotLogged(t *testing.T) {
 
 func TestTheSummariesOfAHandBackThatBeganNoEraAreNotBilledLater(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.w.Store.callsRoll = true
 		d.arrive(d.asking("bob"))
 		restore := disasters["a restore"](d)
 		d.arrive(d.asking("ada"))
 		restore()
-		d.w.Store.callsRoll = false
+		d.w.Store.skipsRoll = true
 		d.about("ada", `leave {}`)
 		disasters["a declared restore"](d)()
 		expect(t, "the summaries", d.billed(), "ada bob") // His is from the readings. The hand-back's would have her again.
@@ -249,7 +241,6 @@ func TestTheSummariesOfAHandBackThatBeganNoEraAreNotBilledLater(t *testing.T) {
 func TestSessionsAreBilledIfEveryDiskIsLostWithTheirOwner(t *testing.T) {
 	knownbug.Expect(t, "the summaries")
 	atDesk(t, func(d *desk) {
-		d.w.Store.callsRoll = true
 		d.arrive(d.asking("ada"))
 		d.w.Store.betweenLeaders(func() {
 			d.owner().Kill()

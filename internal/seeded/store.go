@@ -42,8 +42,8 @@ type Store struct {
 	fenced uint64
 	// kept is the progress of the last batch from before that history.
 	kept uint64
-	// callsRoll has leaders take rooms back from their owners. Without it, a schedule plays owners that answer too late.
-	callsRoll bool
+	// skipsRoll stops leaders taking rooms back from their owners, which plays owners that answer too late.
+	skipsRoll bool
 	// restore puts old batches in place before the next term, which then begins a new era.
 	restore func()
 
@@ -140,7 +140,7 @@ func (s *Store) elect() {
 	s.fenced = s.lineage
 	s.number++
 	cfg := lead.Config{Outage: s.w.Now - s.fell, Retention: 5 * time.Second, Lineage: s.lineage, KeptOf: func(uint64) uint64 { return s.kept }, Progress: s.progressInEra}
-	cfg.RollCall = s.callsRoll && s.table.Header().RollCallOwed
+	cfg.RollCall = !s.skipsRoll && s.table.Header().RollCallOwed
 	s.term = lead.New(s.w.clock(), s.table, cfg)
 	s.w.tell("the store has a leader")
 	s.w.upset(0)

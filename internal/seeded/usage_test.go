@@ -19,11 +19,11 @@ func (w *World) vary(length time.Duration) {
 	}
 }
 
-// billShortStays plays stays of about 20 s, and compares the summaries at their ends with the bytes that passed. It returns those that were estimated.
+// billShortStays plays stays of about 15 s, and compares the summaries at their ends with the bytes that passed. It returns those that were estimated.
 func billShortStays(t *testing.T, tolerance float64, fault func(*World, *Room)) (estimated uint64) {
 	t.Helper()
 	return billStays(t, tolerance, func(w *World, r *Room) {
-		w.vary(12 * second)
+		w.vary(7 * second)
 		fault(w, r)
 		w.vary(4 * second)
 	})
@@ -73,8 +73,10 @@ func billWithinOnePercent(t *testing.T, fault func(*World, *Room)) {
 	expect(t, "the bytes that are estimated", billShortStays(t, 0.01, fault), 0)
 }
 
+// Each crash may take 0.25% and the frame in hand, which together can pass 1% of a stay that is shorter than 20 s.
 func TestAShortStayIsBilledWithinOnePercentThroughCrashes(t *testing.T) {
 	billWithinOnePercent(t, func(w *World, r *Room) {
+		w.vary(5 * second)
 		r.Owner().Kill()
 		w.vary(4 * second)
 		r.Owner().Kill()
@@ -231,7 +233,7 @@ func TestANewEraBillsByTheStandbysReadingsIfTheOwnerIsLost(t *testing.T) {
 		t.Run(disks, func(t *testing.T) {
 			t.Parallel()
 			w := New(1, room.Open(room.Version).GetOpened())
-			w.chatty, w.loss, w.Store.callsRoll, w.Store.trusting = false, 0, true, true
+			w.chatty, w.loss, w.Store.trusting = false, 0, true
 			r, s := w.Rooms[0], w.Store
 			w.Run(20 * second)
 			old, leaver := slices.Clone(s.batches), r.Clients[0]

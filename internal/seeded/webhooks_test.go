@@ -285,10 +285,11 @@ func TestWebhooksEraRisesOnlyWithANewEra(t *testing.T) {
 
 func TestAnOwnerThatHearsTooLateOfANewEraStillBillsItsSessions(t *testing.T) {
 	atDesk(t, func(d *desk) {
+		d.w.Store.skipsRoll = true
 		a := d.listen(t)
 		d.arrive(d.asking("ada"))
 		a.settle(d)
-		d.beginEraOn(nil) // This store calls no roll.
+		d.beginEraOn(nil)
 		a.waitUntil("the end", func() bool { return a.has(d.room + ":room.ended") })
 		a.mu.Lock()
 		defer a.mu.Unlock()
