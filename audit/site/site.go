@@ -75,8 +75,7 @@ func (s *Site) launch(ctx context.Context, binary string) error {
 			cluster.Worker: {"--webhook-url", "http://" + s.Webhooks.Addr().String(), "--webhook-secret-file", s.secretFile},
 			cluster.Relay:  {"--loops", "1", "--grace", "1s"},
 		},
-		// A store node that is killed finds its memory again, as it does by default.
-		Env: []string{"GOMAXPROCS=4", "RUNTIME_DIRECTORY="},
+		Env: []string{"GOMAXPROCS=4"},
 	})
 	return err
 }

@@ -2,21 +2,14 @@ package main
 
 import (
 	"context"
-	"os"
 	"testing"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/cluster"
 )
 
-// The nodes are given their folder as systemd gives it.
 func TestAShardWithANodeDownOutlivesCrashesOfTheOthers(t *testing.T) {
-	memory, err := os.MkdirTemp("/dev/shm", "lantern-test")
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = os.RemoveAll(memory) })
-	d := newDrillWithNodes(t, 3, "RUNTIME_DIRECTORY="+memory)
+	d := newDrill(t)
 	nodes := d.cluster.Processes(cluster.Store)
 	d.must(nodes[0].Kill())
 	for _, crashed := range [][]*cluster.Process{nodes[1:2], nodes[2:], nodes[1:]} {

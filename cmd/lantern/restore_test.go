@@ -149,7 +149,7 @@ func TestTheStoreRestartsAndIsRestoredInTheMiddleOfAnUpgrade(t *testing.T) {
 			era, nodes := d.era(), d.cluster.Processes(cluster.Store)
 			d.step("a power cut of the store", func() {
 				for _, node := range nodes {
-					d.must(node.Kill())
+					d.must(node.CutPower())
 				}
 				d.restart(nodes...)
 			})
@@ -188,7 +188,7 @@ func TestRunbookDeclareARestoreOfASingleNode(t *testing.T) {
 		t.Errorf("era %d follows %d", d.era(), era)
 	}
 	era = d.era()
-	d.must(node.Kill())
+	d.must(node.CutPower())
 	d.restart(node)
 	if d.era() != era {
 		t.Error("the next start began an era too")

@@ -31,9 +31,9 @@ func newDrill(t *testing.T) *drill { return newDrillWithShards(t, 1) }
 
 func newDrillWithShards(t *testing.T, shards int) *drill { return newDrillWithNodes(t, 3*shards) }
 
-func newDrillWithNodes(t *testing.T, nodes int, env ...string) *drill {
+func newDrillWithNodes(t *testing.T, nodes int) *drill {
 	d := &drill{T: t, cluster: clustertest.Start(t, cluster.Config{
-		StoreNodes: nodes, Gateways: 2, Workers: 2, Env: env,
+		StoreNodes: nodes, Gateways: 2, Workers: 2,
 	})}
 	d.listener = d.join("listener", client.Config{
 		OnFrame:  func(*client.Frame) { d.frames.Add(1) },
@@ -225,7 +225,7 @@ func TestRunbookLoseStoreNodes(t *testing.T) {
 
 	t.Log("one node is gone while another restarts")
 	d.wipe(nodes[2])
-	d.must(nodes[1].Kill())
+	d.must(nodes[1].CutPower())
 	d.must(nodes[1].Restart(t.Context()))
 	if output := recoverWithout(nodes[2].Name); !strings.Contains(output, "same era") {
 		t.Fatal(output)

@@ -311,7 +311,7 @@ func (d *upgradeDrill) foundAgain(others []*cluster.Process, args ...string) {
 	id, place := d.cluster.StoreID(0), shardlist.Place{Shards: uint32(d.cluster.Store().Count())}
 	d.wipe(nodes...)
 	for _, p := range others {
-		d.must(p.Kill())
+		d.must(p.CutPower())
 	}
 	for _, p := range slices.Concat(nodes, others) {
 		d.must(p.Restart(d.Context()))

@@ -177,7 +177,7 @@ func prepare(cfg Config) (_ *Cluster, err error) {
 	if c.dir, err = os.MkdirTemp("", "lantern-"); err != nil {
 		return nil, err
 	}
-	if c.janitor, err = hireJanitor(c.dir); err != nil {
+	if c.janitor, err = hireJanitor(c.dir, c.memory()); err != nil {
 		return nil, errors.Join(err, os.Remove(c.dir))
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
@@ -264,6 +264,7 @@ func (c *Cluster) Close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.janitor.dismiss()
+	_ = os.RemoveAll(c.memory())
 	if c.keep {
 		_ = os.RemoveAll(c.private())
 	} else {

@@ -201,3 +201,20 @@ func TestNothingOutlivesAKilledParent(t *testing.T) {
 		must(t, listener.Close())
 	}
 }
+
+func TestAStoreNodeKeepsItsVoteThroughAKillAndNotThroughAPowerCut(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("a mark needs a tmpfs")
+	}
+	node := clustertest.Start(t, cluster.Config{StoreNodes: 1}).Process("s1")
+	for _, end := range []func() error{node.Kill, node.CutPower} {
+		must(t, end())
+		must(t, node.Restart(t.Context()))
+		must(t, node.Ready(t.Context()))
+		log, err := os.ReadFile(node.Log())
+		must(t, err)
+		if kept := strings.Count(string(log), "keeps its vote"); kept != 1 {
+			t.Fatalf("it has kept its vote %d times:\n%s", kept, log)
+		}
+	}
+}

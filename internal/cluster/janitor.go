@@ -20,13 +20,13 @@ type shell struct {
 	stdin io.WriteCloser
 }
 
-func hireJanitor(dir string) (*janitor, error) {
+func hireJanitor(dirs ...string) (*janitor, error) {
 	// An orphaned group that has a paused member is sent SIGHUP.
 	killer, err := startShell(`trap '' HUP; read -r _; kill -KILL 0`)
 	if err != nil {
 		return nil, err
 	}
-	sweeper, err := startShell(`read -r _ || { sleep 1; rm -rf -- "$0"; }`, dir)
+	sweeper, err := startShell(`read -r _ || { sleep 1; rm -rf -- "$0" "$@"; }`, dirs...)
 	if err != nil {
 		killer.dismiss()
 		return nil, err

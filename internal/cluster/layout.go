@@ -230,7 +230,7 @@ func (c *Cluster) environment(p *Process) []string {
 		env = append(env, "GOMAXPROCS="+strconv.Itoa(c.loops()+1))
 	}
 	if p.Role == Store {
-		env = append(env, "RUNTIME_DIRECTORY=none") // So killing a node is like cutting its machine's power. Config.Env can undo this.
+		env = append(env, "RUNTIME_DIRECTORY="+p.memory())
 	}
 	return append(env, c.cfg.Env...)
 }

@@ -81,6 +81,9 @@ func (p *Process) start(found bool) error {
 		return err
 	}
 	defer func() { _ = log.Close() }()
+	if p.Role == Store {
+		_ = os.MkdirAll(p.memory(), 0o700) // A node that cannot have it says so, and runs on.
+	}
 	program, args := p.binary, c.arguments(p, found)
 	if n := c.cfg.Namespaces; n != nil {
 		program, args = "ip", n.enter(n.hostOf(p.Name), append([]string{program}, args...))

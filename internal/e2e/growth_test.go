@@ -356,7 +356,7 @@ func TestAGatewayThatNamesADeadShardAfterAPowerCutSaysSo(t *testing.T) {
 	g.setShards(true, "has version 3", g.first)
 	g.check(errors.Join(g.extra.Process("s1").Kill(), g.Process("s1").SaveDisk()))
 	first := g.Process("s1")
-	g.check(first.Kill())
+	g.check(first.CutPower())
 	<-first.Exited()
 	g.check(errors.Join(first.RollBackDisk(), first.Restart(g.context())))
 	stale := g.startStray(cluster.Gateway, g.first, g.second)

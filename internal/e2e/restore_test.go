@@ -20,7 +20,7 @@ func (c *call) restartSite(withDisk func(store *cluster.Process) error) {
 	c.t.Helper()
 	servers := slices.Concat(c.Processes(cluster.Store), c.Processes(cluster.Worker), c.Processes(cluster.Gateway))
 	for _, p := range servers {
-		_ = p.Kill() // A test may have killed it already.
+		_ = p.CutPower() // A test may have killed it already.
 	}
 	c.check(withDisk(servers[0]))
 	for _, p := range servers {
@@ -86,7 +86,7 @@ func TestKeysDoNotOutliveBothTheStoreAndTheirOwner(t *testing.T) {
 func TestKeysOutliveAnOwnerThatRanThroughTheStoresRestart(t *testing.T) {
 	c := startCall(t, 2)
 	p, store := c.pair(), c.Process("s1")
-	c.check(store.Kill())
+	c.check(store.CutPower())
 	c.revive(store)
 	// The first change may have been proposed before the owner heard of the new leader.
 	for range 2 {

@@ -48,7 +48,7 @@ func TestARoomThatWasMadeAheadOfTimeKeepsItsSettings(t *testing.T) {
 	eventually(t, func() bool { return strings.Contains(l.cli("rooms", "saved", "--json"), `"expires": "2`) })
 	store := l.Process("s1")
 	a.mayLoseAll.Store(true) // A store of one node cannot tell its restart from a restore.
-	must(t, store.Kill())
+	must(t, store.CutPower())
 	must(t, store.Restart(t.Context()))
 	// Until the worker has found it again, no room can be placed.
 	eventually(t, func() bool { out, _ := l.try("status"); return strings.Contains(out, "1 ready") })

@@ -52,9 +52,13 @@ func (m *meeting) nodes() []*cluster.Process {
 	return append([]*cluster.Process{leader}, others...)
 }
 
-func (m *meeting) kill(nodes ...*cluster.Process) {
+func (m *meeting) kill(nodes ...*cluster.Process) { endAll(nodes, (*cluster.Process).Kill) }
+
+func (m *meeting) cutPower(nodes ...*cluster.Process) { endAll(nodes, (*cluster.Process).CutPower) }
+
+func endAll(nodes []*cluster.Process, end func(*cluster.Process) error) {
 	for _, p := range nodes {
-		_ = p.Kill() // Damage may have ended it already.
+		_ = end(p) // Damage may have ended it already.
 	}
 	for _, p := range nodes {
 		<-p.Exited()
@@ -166,7 +170,7 @@ func TestDamagedSourceIsPassedOverAndHealsItself(t *testing.T) {
 	}
 
 	// The new copy counts: without it a majority would be lost here.
-	m.kill(nodes...)
+	m.cutPower(nodes...)
 	check(nodes[0].EmptyDisk())
 	m.start(nodes...)
 	m.checkWhole()
@@ -176,9 +180,9 @@ func TestDamagedDiskWithTheLongestLogCountsAsLost(t *testing.T) {
 	t.Parallel()
 	m := startMeeting(t)
 	nodes := m.nodes()
-	m.kill(nodes[1:]...)
+	m.cutPower(nodes[1:]...)
 	m.await("the outage", func() bool { return !m.gateway.Available(0) }) // The leader has logged more than they did.
-	m.kill(nodes[0])
+	m.cutPower(nodes[0])
 	before := must(os.ReadFile(logOf(nodes[0])))
 	after := bytes.Clone(before)
 	used := len(bytes.TrimRight(before, "\x00"))
@@ -218,7 +222,7 @@ func TestAnyDamageToOneNodeLosesNothing(t *testing.T) {
 
 				// One is struck while all are down, when its log may be the longest.
 				nodes = m.nodes()
-				m.kill(nodes[1], nodes[2], nodes[0])
+				m.cutPower(nodes[1], nodes[2], nodes[0])
 				strike(nodes[0], suffix)
 				m.start(nodes...)
 				m.checkWhole()

@@ -119,7 +119,7 @@ func BenchmarkWholeRestart(b *testing.B) {
 	b.ReportMetric(0, "ns/op")
 
 	rooms, cutOff, nodes := held(m.workers...), held(m.workers[1]), c.Processes(cluster.Store)
-	m.kill(nodes...)
+	m.cutPower(nodes...)
 	m.workers[0].kill()
 	m.workers[1].kill()
 	go m.reportLost(m.workers[0])

@@ -108,7 +108,7 @@ func TestRoomsWhoseOwnersAreAheadOfOldDisksAreClaimedAgain(t *testing.T) {
 		all.Wait()
 	}
 	restart := func(withDisk func(*cluster.Process) error) {
-		each((*cluster.Process).Kill)
+		each((*cluster.Process).CutPower)
 		each(func(p *cluster.Process) error { <-p.Exited(); return withDisk(p) })
 		each(func(p *cluster.Process) error { return p.Restart(t.Context()) })
 	}

@@ -241,10 +241,10 @@ func (w *meetingsWriter) moveRooms() {
 
 // breakLogs restarts the store once under workers that run on, and once while they die.
 func (w *meetingsWriter) breakLogs(node *cluster.Process) {
-	check(errors.Join(node.Kill(), node.Restart(w.Context())))
+	check(errors.Join(node.CutPower(), node.Restart(w.Context())))
 	w.settle()
 	w.save("store restart")
-	check(node.Kill())
+	check(node.CutPower())
 	w.killWorkers()
 	check(node.Restart(w.Context()))
 	must(w.cluster.Add(cluster.Worker))

@@ -130,7 +130,7 @@ func TestANodeKeepsNoRoomFromALineageThatWasLost(t *testing.T) {
 	}
 	m.call(locate("lost", true))
 	commit(2 * unsettled)
-	m.kill(nodes...)
+	m.cutPower(nodes...)
 	for _, p := range restored {
 		check(p.RollBackDisk())
 		check(p.Restart(t.Context()))

@@ -15,7 +15,7 @@ func TestEpochsRiseThoughTheDisksAreFromAnEarlierEra(t *testing.T) {
 	for _, p := range nodes {
 		check(p.SaveDisk())
 	}
-	m.kill(nodes...)
+	m.cutPower(nodes...)
 	check(nodes[1].EmptyDisk())
 	check(nodes[2].EmptyDisk())
 	m.recoverFrom(nodes[0], nodes[1:])
@@ -24,7 +24,7 @@ func TestEpochsRiseThoughTheDisksAreFromAnEarlierEra(t *testing.T) {
 		t.Fatalf("era %d follows %d", later, m.era)
 	}
 
-	m.kill(nodes...)
+	m.cutPower(nodes...)
 	for _, p := range nodes {
 		check(p.RollBackDisk())
 	}

@@ -16,7 +16,7 @@ func (s *studio) loseKeys() {
 	store := s.cluster.Processes(cluster.Store)[0]
 	s.rest()
 	s.revive(s.handOff(func(owner *cluster.Process) error {
-		s.check(store.Kill())
+		s.check(store.CutPower())
 		s.check(owner.Kill())
 		s.revive(store)
 		return nil

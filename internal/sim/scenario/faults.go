@@ -18,6 +18,8 @@ type Fault struct {
 	RestartAfter time.Duration
 	// Disk is what a killed store node finds when it restarts.
 	Disk Disk
+	// PowerCut has it lose its machine's memory too.
+	PowerCut bool
 	// For is the length of a fault that ends by itself.
 	For time.Duration
 	// From is what an Isolate cuts off, and With those who are cut off together with its target.

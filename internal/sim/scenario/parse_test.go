@@ -27,7 +27,7 @@ rooms:
     network: {loss: 0.5%, delay: 20ms, downlink: [{rate: 2Mbit}, {at: 9s, rate: 300kbit}]}
   - {name: pairs, <<: *standups, size: 2}
 faults:
-  - {at: 10500ms, do: kill, target: "store:2", restart_after: 0s, disk: old}
+  - {at: 10500ms, do: kill, target: "store:2", restart_after: 0s, disk: old, power_cut: true}
 duration: 30s
 `
 
@@ -57,7 +57,7 @@ func TestParse(t *testing.T) {
 		Groups:  []Group{standups, pairs},
 		Faults: []Fault{{
 			At: 10500 * time.Millisecond, Do: Kill, Target: Target{Role: Store, Which: Some, Count: 2},
-			Restart: true, Disk: Old, From: FromServers, Wave: 1, Count: 1,
+			Restart: true, Disk: Old, PowerCut: true, From: FromServers, Wave: 1, Count: 1,
 		}},
 	}
 	for name, text := range map[string]string{
@@ -90,7 +90,7 @@ func TestPacedPeopleRunTheSDKUnlessTheFileSaysOtherwise(t *testing.T) {
 }
 
 func TestErrorsNameTheKeyAndLine(t *testing.T) {
-	const kill = `do: kill, target: "store:2", restart_after: 0s, disk: old`
+	const kill = `do: kill, target: "store:2", restart_after: 0s, disk: old, power_cut: true`
 	for _, c := range []struct{ old, new, want string }{
 		{"tiles: 4", "tile: 4", "line 10: tile: unknown key"},
 		{"delay:", "lag:", "line 16: lag: unknown key"},

@@ -17,6 +17,7 @@ var options = []struct {
 }{
 	{"restart_after", []Action{Kill, Drain}},
 	{"disk", []Action{Kill}},
+	{"power_cut", []Action{Kill}},
 	{"for", []Action{Pause, Isolate, Throttle, Stutter, Steal, Congest, Away}},
 	{"from", []Action{Isolate}},
 	{"with", []Action{Isolate}},
@@ -58,6 +59,7 @@ func (s *Scenario) readSeries(series *[]Fault, node *yaml.Node) error {
 			return duration(&f.RestartAfter, 0)(n)
 		},
 		"disk":        oneOf(&f.Disk, Kept, Empty, Old),
+		"power_cut":   boolean(&f.PowerCut),
 		"for":         duration(&f.For, time.Millisecond),
 		"from":        oneOf(&f.From, FromServers, FromStore, FromGateways, FromClients),
 		"with":        list(&f.With, (*Target).read),
@@ -136,6 +138,8 @@ func (f *Fault) check(found given, node *yaml.Node) error {
 		return found.wrong("media_ahead", "only a worker has rooms")
 	case found.has("disk") && !store:
 		return found.wrong("disk", "only a store node has a disk")
+	case found.has("power_cut") && !store:
+		return found.wrong("power_cut", "only a store node keeps anything through a kill")
 	case f.From == FromClients && f.Target.Role != Worker:
 		return found.wrong("from", "only a worker exchanges media with clients")
 	case f.Do == Add && store:

@@ -116,6 +116,9 @@ func (s *Share) inject(fault scenario.Fault, order Order, c *course) (p *cluster
 	switch {
 	case fault.Do == scenario.Kill:
 		s.overtakeDrains(p.Name)
+		if fault.PowerCut {
+			return p, p.CutPower()
+		}
 		return p, p.Kill()
 	case fault.Do.Planned():
 		return p, p.Drain()

@@ -1,4 +1,4 @@
-# The leader dies with a worker and returns with an old disk; then the quorum goes.
+# The leader dies with a worker and returns with an old disk; then the quorum loses its power.
 seed: 4
 duration: 16s
 cluster: {workers: 2, gateways: 1, store_nodes: 3}
@@ -7,4 +7,4 @@ rooms:
 faults:
   - {at: 1s, do: kill, target: "store:leader", restart_after: 2s, disk: old}
   - {at: 1s, do: kill, target: "worker:busiest", restart_after: 2s}
-  - {at: 8s, do: kill, target: "store:majority", restart_after: 3s}
+  - {at: 8s, do: kill, target: "store:majority", restart_after: 3s, power_cut: true}
