@@ -179,7 +179,6 @@ func TestALateOwnerUndoesNothingThatWasDecidedSince(t *testing.T) {
 
 func TestALateOwnersLockOutlastsAnotherChangeOfPolicy(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.w.Store.callsRoll = true
 		d.arrive(d.asking("host"))
 		d.w.Run(standbyLag)
 		restore := d.backUpDisks()

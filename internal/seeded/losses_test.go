@@ -77,7 +77,6 @@ func TestAfterALossOnlyThoseWhoWereStillThereAreBilled(t *testing.T) {
 // The log has her count, as it does of anybody with media. A reading that goes on from it would pass for a sign of her.
 func TestASuccessorsReadingsShowNoDoubtedSessionToGoOn(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.w.Store.callsRoll = true
 		handBack := d.backUpDisks()
 		d.arrive(d.asking("ada"))
 		handBack()
@@ -254,7 +253,6 @@ func TestTheAppIsToldOfTheTimeForWhichAnEndWasPending(t *testing.T) {
 
 func TestAnEndThatIsHandedBackBeforeItCommitsHasTheTimeOfTheOutage(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.w.Store.callsRoll = true
 		restore, admission := d.backUpDisks(), d.admission("host")
 		admission.Grants.Moderate = true
 		host := d.join(admission)
@@ -269,7 +267,6 @@ func TestAnEndThatIsHandedBackBeforeItCommitsHasTheTimeOfTheOutage(t *testing.T)
 func TestSomebodyWhoTimedOutInALostLogAndComesBackIsNotBilledAgain(t *testing.T) {
 	knownbug.Expect(t, "the summaries")
 	atDesk(t, func(d *desk) {
-		d.w.Store.callsRoll = true
 		d.arrive(d.asking("bob"))
 		ada := d.arrive(d.asking("ada"))
 		restore, resume := d.backUpDisks(), ada.ticketed()
