@@ -8,7 +8,7 @@
 
 **Fix.**
 
-- While no owner serves its session, the SDK goes by the silence alone. It asks for a detour once nothing has come from any worker for 1.2 s, or 2.4 s if only reports were coming, and repeats that every 2.2 s.
+- While no owner serves its session, the SDK goes by the silence alone. It asks for a detour once nothing has come from any worker for 1.2 s, or 1.5 s if only reports were coming, and repeats that every 2.2 s.
 - The routes that an owner posts in the media now carry `Playable`, each `Demand` and `unheard_ms`. Both clients follow the first two. The Go client sees for itself that it is not heard.
 - Both clients ask the second standby too, if the first leads nowhere. Otherwise somebody whose detour failed would need a gateway to hear of the next one.
 

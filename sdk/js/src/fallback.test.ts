@@ -65,14 +65,16 @@ test.each([1500, Number.POSITIVE_INFINITY])("an answer that takes %d ms blames n
   expect(play(afterFrames(), () => 0, answerMs).join()).not.toContain("lost");
 });
 
-// Bug 4130.
-test.each([
-  ["frames", afterFrames(), 1000],
-  ["reports alone", new Fallback(), 2200],
-])("with no gateway, a silence after %s is judged by its length", (_, fallback, darkAt) => {
+// Bugs 4130 and 4804.
+test.each<[string, (now: number) => number, number]>([
+  ["frames", () => 9, 1000],
+  ["a report", (now) => (now < 400 ? 9 : 10), 2000],
+  ["frames, in which a restart replaces the pair,", (now) => (now < 800 ? 9 : 0), 1000],
+])("with no gateway, a silence after %s is judged by its length", (_, bytesAt, darkAt) => {
+  const fallback = afterFrames();
   let now = 0;
-  for (fallback.look(0, now); !fallback.dark(now); fallback.look(0, now)) now += 200;
+  for (fallback.look(bytesAt(now), now); !fallback.dark(now); fallback.look(bytesAt(now), now)) now += 200;
   expect(now).toBe(darkAt);
-  fallback.look(1, now);
+  fallback.look(20, now);
   expect(fallback.dark(now)).toBe(false);
 });

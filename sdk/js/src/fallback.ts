@@ -29,6 +29,8 @@ export class Fallback {
   #resetAt = Number.NEGATIVE_INFINITY;
   #askedAt: number | undefined;
   #answeredAt: number | undefined;
+  /** When the silence will have lasted long enough to count with no probe. */
+  #darkAt = 0;
 
   /** The path is changing, for a new owner, network or connection, and gets time for that. */
   reset(now: number): void {
@@ -46,10 +48,13 @@ export class Fallback {
 
   framesStopped(now: number): void {
     [this.#bytes, this.#looks] = [undefined, now - this.#resetAt > 2 * silenceMs ? steadyLooks : 0];
+    this.#darkAt = now - silenceMs + idleIntervalMs;
   }
 
   /** Takes how many bytes have come so far, every 200 ms or so while no frames do. */
   look(bytes: number, now: number): "ask for a probe" | "lost" | undefined {
+    // The count falls when a restart replaces a pair, which is no sign of the worker.
+    if (bytes > (this.#bytes ?? bytes)) this.#darkAt = now + timeoutMs.idle;
     if (bytes !== this.#bytes) {
       const first = this.#bytes === undefined;
       this.#looks = first || now - this.#heardAt < silenceMs ? this.#looks + 1 : 1;
@@ -71,10 +76,9 @@ export class Fallback {
     return silentMs >= timeoutMs.idle && !this.changing(now);
   }
 
-  /** With no gateway to ask for a probe, the silence alone must do. Two reports are then missing, unless traffic was steady. */
+  /** With no gateway to ask for a probe, the silence alone must do. The worker then sends both a report and a route every second. */
   dark(now: number): boolean {
-    const limitMs = idleIntervalMs * (this.#looks >= steadyLooks ? 1 : 2);
-    return now - this.#heardAt >= limitMs && !this.changing(now);
+    return now >= this.#darkAt && !this.changing(now);
   }
 
   probed(now: number): void {
