@@ -254,9 +254,13 @@ func TestTheLogOfAnEndedMeetingKeepsAStandby(t *testing.T) {
 	f.populate(1, 5)
 	traits := f.rooms["room-0"].Traits
 	traits.Participants, traits.Ended = 0, true
+	before := f.standbys["room-0"]
 	f.Update("room-0", traits)
 	f.run(3 * time.Second)
 	f.expectStandbys(1)
+	if now := f.standbys["room-0"]; now != before {
+		t.Errorf("its standby was %+v, and is %+v, which has yet to get a copy", before, now)
+	}
 	f.Release(f.time, "room-0", false)
 	f.tick()
 	f.expectStandbys(1)
