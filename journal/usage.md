@@ -58,7 +58,7 @@ A reading is a whole count, and the tally that logs it replaces the sum. So noth
 | Virtual time, 20 s, with a rate that leaps tenfold at random, 83 seeds for each of five faults | 0.64% |
 
 **What the review found.** A model that had not written the design saw that a reading could be older than the last tally, and so lower the count, and that an owner which is cut off goes on sending readings after the claim. Both kinds are now refused.
-An owner therefore also sends a reading after each tally. With stays of 15 s and two crashes, one seed of the first 83 was 1.03% low, which is two frames of 40 ms at the higher rate. That is the bound of 25 ms for each crash, and no design can keep a crash from taking the frame in hand. The test has stays of 20 s.
+An owner therefore also sends a reading after each tally. With stays of 15 s and two crashes, one seed of the first 83 was 1.03% low, which is two frames of 40 ms at the higher rate. That is the bound of 25 ms for each crash, and no design can keep a crash from taking the frame in hand. The test of two crashes has stays of 20 s.
 
 ## Running totals
 

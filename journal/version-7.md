@@ -100,15 +100,23 @@ Another model checked each of these, mostly by reading. It was never the one tha
 | Two tests of old disks in `store/lead` | They start from another basis |
 | The gateway's grid and flow, three tests of standbys, and the mutant `post-routes` | They are as strict or stricter |
 
-**Nobody else checked these:**
+A further model checked these later, and planted defects where the table names one.
 
-- The socket's test of small events has new types and tighter bounds. Its bound for a crowd was first guessed at 256 KiB, which it missed by 0.3%, and is now 512.
-- The seeded gateway can keep lists, its heartbeats have their era, and its client records posted routes. LiveKit's fake wire and `FuzzOutput` take the new kinds of output.
-- The marked test of bug 1012 was replaced by end-to-end cases, and that of bug 320 compares real ids.
-- Three tests asked for no standby after a meeting's end, one for no estimate of a bill, and a row of `TestTheLaterRecordWins` for the other outcome. The fixes reversed them.
-- The test of how far a successor works out its packets' places was rewritten for bug 4742.
-- The tests of the forced collection went with it. A new test's bound of 800 ms on the probes became a bound on their rate.
-- The simulator judges a noisy fleet sooner, decodes logs outside a room's lock, and counts fewer people in `first_frame`.
+| Change | Planted defect | Verdict |
+| --- | --- | --- |
+| The socket's test of small events. Its bound for a crowd was guessed at 256 KiB, and is 512 | Selections are not counted; they are not merged | Stricter than the marked test. Both fail, at over three times the bound |
+| The seeded gateway's lists, the era in heartbeats, the record of posted routes, and LiveKit's fake wire | None | As strict. The wire now keeps bytes that it used to drop |
+| `FuzzOutput` | An event is left out | It fails. As strict |
+| End-to-end cases in place of bug 1012's marked test | A restored list is believed | They fail. Stricter |
+| The test of bug 320 compares real ids | Ids are not lifted | It fails |
+| The tests of a standby after a meeting's end | The end drops the standby | Rightly reversed, but **the test of placement passed,** since another was named within its 3 s. It now demands the same one |
+| The test that wanted no estimate of a bill | None | Rightly reversed, by reading |
+| A row of `TestTheLaterRecordWins` | A sound shard's settings are replaced | It fails. The old outcome keeps a row, for old disks |
+| How far a successor works out its packets' places | It never stops; it stops at a hidden leaver too | The first fails. **The second passed,** and has a case now |
+| The tests that replaced those of the forced collection | No postponement; no bound on it; no end to it | Each fails |
+| A bound on the probes' rate, in place of 800 ms | They are 20 times as dense; they wait 4 s | Both fail. **Looser** in time, at 4 s, but these people have no media to get back |
+| The simulator's sooner verdict | A worker does not get its host's evidence | It fails. No rule changed |
+| Logs are decoded outside the lock, and `first_frame` counts fewer people | None | As strict. `first_frame` is a figure, and no verdict reads it |
 
 Many new tests ran 20 to 300 times, and not 1,000.
 

@@ -18,4 +18,25 @@
 
 **Cost.** On a noisy host, more fault tests end as `NOT JUDGED` where they passed.
 
-**Still open.** CI passes however many tests end so. Real clusters in tests still run their store nodes with no runtime directory, and many seeded schedules with no roll call.
+**The kept excuses, checked again.** Another model widened these rules on purpose in twelve ways, and the checker's own tests caught eleven. The limit of 2 s for one person after a relay's crash had no test, and has one now.
+The brief sets no limit for a lossy or narrow path, and no media can be interrupted before a first handshake. It does not allow for time without a quorum, but no claim can commit then.
+
+**Unjudged tests.** The queue of tests now fails if over a fifth of the fault jobs are not judged.
+
+## The tests' defaults
+
+Real clusters in tests ran their store nodes with no runtime directory, so that every kill was a power cut. Most seeded schedules had no roll call. Both now have what ships.
+
+| To play | Write |
+| --- | --- |
+| A store node that loses its machine's memory | `Process.CutPower`, or `power_cut: true` in a scenario's `kill` |
+| Owners and standbys that answer too late | `Store.skipsRoll` |
+
+The tests that restart a whole shard to make it compare logs cut the power, and so do the scenarios `store.yaml` and `store-restarts.yaml`. The benchmark scenarios do not, so their restarts of store nodes may be quicker than their recorded figures.
+A test that passes either way could have lost its point in silence. So we listed the schedules in which a room was now handed back. Five tests meant a loss, and opt out, though three of those had still passed.
+The twelve mutants whose schedules now have a roll call are still caught. The new defaults showed no bug in the product.
+
+**Test.** `cluster.TestAStoreNodeKeepsItsVoteThroughAKillAndNotThroughAPowerCut`, which passed 20 of 20. The other tests of real processes that kill a store node ran once to three times with the new default, and not 20. Of the recorder's three, only one ran.
+
+**Still open.** `TestRandomSchedulesOfEras` calls the roll only until a run's first new era. Its checker cannot follow a log that is replaced. With the roll call it failed 2 of 24 seeds, and in both an owner had rightly handed back a change that was still pending.
+So hand-backs in a new era are held by the scripted tests and the random backups, and not by that checker.

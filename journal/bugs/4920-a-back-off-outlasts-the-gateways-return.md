@@ -1,6 +1,6 @@
 # 4920. A client with no media backs off past the gateways' return
 
-**Found by** a model that went through the audit's excuses (bug 4203).
+**Found by** a model that went through the audit's excuses ([bug 4203](4203-tests-that-were-eased.md)).
 
 **Showed as** an allowance. If every gateway was dead at a crash, the audit gave people who need signalling 4 s from the gateways' return, and the promise is 2 s.
 
