@@ -41,7 +41,7 @@ By arithmetic that meets a sixth of cut pages, since a keyframe has about 300 pa
 
 ## The fix for the SDK
 
-The default is [VP8 again](4140-a-still-screen-in-av1.md). A whole page cannot be shown 2 s after a crash where it takes 2.3 s with none, so we built the smaller first picture after all.
+The default is [VP8 again](4140-a-still-screen-in-av1.md). A whole page cannot be shown 2 s after a crash where it takes 1.4 to 3 s with none, so we built the smaller first picture after all.
 
 | Part | What it does |
 | --- | --- |
@@ -54,17 +54,19 @@ The default is [VP8 again](4140-a-still-screen-in-av1.md). A whole page cannot b
 
 | | First picture, ms | Full size, ms |
 | --- | --- | --- |
-| No fault, once in each call | | 2,832 and 3,025 |
-| No loss | 838, 1,030, 1,072, 1,460, 1,512, 1,617, 1,673, 1,789 | 1,919 to 4,204 |
-| 0.5% lost | 727, 758, 980, 1,739, 1,924, 1,948, **2,701, 3,245** | 1,897 to 4,772 |
+| No fault, once in each call | | 1,362 and 1,935 |
+| No loss | 686, 721, 755, 772, 827, 995, 1,099, 1,513 | 1,820 to 2,743 |
+| 0.5% lost | 642, 661, 794, 964, 1,404, 1,747, **2,086, 3,900** | 1,784 to 4,408 |
+
+Sixteen more kills on loopback, each the first of its call, took 413 to 1,361 ms. We did not trace the two slow ones above. Chromium can show a picture over a second after it has decoded it, when pictures are a second apart.
 
 **Cost.** Small text cannot be read in the sketch, and the full page comes about half a second later than it would at best without one. A video element that takes its size from its picture shrinks for that time.
 
 **What failed.** A pause of 50 ms between the stop and the start gained nothing.
 The first version of this fix failed its own test in CI. A slot kept clear only while it was waiting to resume, and it stopped waiting when the worker refused the rest of an old frame. It now waits for its keyframe.
-In VP9 and AV1 a restart did not always drop the queue, and AV1's sketch took 2.3 to 2.7 s.
+Before the new stream, AV1's sketch took 2.3 to 2.7 s. With it, two kills of a canvas took 1.2 and 1.5 s.
 
-**Left.** A lossy link, AV1 and H.264, and presenters without the SDK. A page that is still being encoded at the crash is sent whole, and takes as long as with no fault.
+**Left.** A lossy link, and presenters without the SDK. AV1 and H.264 had only two kills each. Two kills with Firefox presenting showed no sketch, and we did not find out why. A page that is still being encoded at the crash is sent whole, and takes as long as with no fault.
 
 **Tests.** `sdk/js/test/screen.test.ts`, `gate/recent.test.ts`, and `TestWhatFollowsACutPageKeepsClearOfItInABrowsersBuffer`, which failed in 7 of its 24 calls.
 `TestAPageThatACrashHasCutIsShownWithinTwoSeconds` is still expected to fail. Its publisher finishes the cut frame, as one without the SDK does.
