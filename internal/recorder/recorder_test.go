@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/lanternwork/lantern/internal/gateway/admin"
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/recorder/storage"
 	"github.com/lanternwork/lantern/internal/room/recording"
 	"github.com/lanternwork/lantern/internal/version"
@@ -98,6 +99,22 @@ func TestRecordingsOfOneTrackDoNotUseUpTheCapacity(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARecorderThatIsFullOfProgrammesTakesSingleTracks(t *testing.T) {
+	knownbug.Expect(t, "the track is not taken")
+	synctest.Test(t, func(t *testing.T) {
+		room := &busyRoom{vacant: 1, track: 7}
+		r := recorderOf(t, room, 1)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		r.taken <- struct{}{}
+		r.tryRoom(ctx, ctx, "room")
+		r.jobs.Wait()
+		if room.vacant > 0 {
+			t.Error("the track is not taken")
+		}
+	})
 }
 
 // A gateway of the last release refuses a report with a field that it does not know, and the job would then never end.

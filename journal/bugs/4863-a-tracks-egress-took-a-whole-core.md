@@ -13,3 +13,6 @@
 **Cost.** In a long outage of the storage, each of those may hold up to 256 MiB too, which is over 20 minutes of a camera at 720p.
 
 **Left.** An egress that finds every recorder full is still accepted, and waits. After 5 s its `details` say why, and an alert fires.
+
+A model that tested the fix replaced a recorder of one MP4 and six tracks by an equal one. That took the MP4 first, and then none of the tracks. `TestARecorderThatIsFullOfProgrammesTakesSingleTracks` is marked.
+A full recorder could ask for tracks alone. But the store hands each mention of a room to one asker, so it would then use up the mentions of programmes. Mentions would have to name their kind, which we have not built.

@@ -18,3 +18,5 @@
 Our first test shrank the window of a running connection. Linux counts no timeouts then, so that is still not noticed. No server should do it.
 
 **Cost.** Each stream reads the kernel's table of TCP sockets twice a second. A stall of over a second is listed as a hole, even if the server gets that media later. Only Linux has that table.
+
+**Left.** A model that tested the fix stopped the server's process. Its kernel acknowledged 972 KB, and the stream stayed `active` for 25 to 40 s, in three runs of four. Only RTMP's own acknowledgements could tell, and ffmpeg does not show those. To see them, the recorder would need an RTMP client of its own, which we have not tried. `TestAStreamWhoseServerHangsBehindALargeBufferHasAHole` is marked.
