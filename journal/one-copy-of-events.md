@@ -67,4 +67,4 @@ Most of the live heap is then the 64 KiB that each blocked socket is in the midd
 
 - A logged refusal is in the sender's feed, so it comes only after the backlog before it.
 - No room of 3,000 LiveKit clients was played. Each call still keeps 8 bytes for each packet that it holds, and maps of all people, and takes CPU for every event.
-- Nothing bounds the sum of messages that clients have begun to send, at up to 1 MiB for each of LiveKit's. A join of our own protocol may decode to some megabytes.
+- What clients send was bounded later, in [bug 4821](bugs/4821-nothing-bounded-a-gateways-unfinished-input.md), which also has these limits under a hard cap.

@@ -19,3 +19,32 @@ deadlock, since no message could end. With a reservation every message that is b
 **Tests.** `intake_test.go` in `gateway` and `gateway/socket`, and `rtc.TestALargeHelloIsRefusedWhileItsRoomHasItsShareOfTheGatewaysMemory`.
 
 **Cost.** Each request is walked once more, to count its fields. A message that comes in several frames reserves the largest size that it could have, so 64 of LiveKit's can be under way in one room.
+
+## Under a hard cap
+
+A gateway had two cores, a `GOMEMLIMIT` of 1,843 MiB, and a limit of 2 GiB on its data segment (`ulimit -d`), at which the kernel refuses memory and Go ends the process. That is no cgroup: it counts all that was ever mapped, and leaves out sockets' buffers, which we read every 3 s.
+A call of two in another room made 50 changes a second. The large room's clients, two workers and the store shared two more cores. Each case was played once, for 15 s. Those with a star ran while the machine was very busy, on 8483dcc5, and the others on 34ba8a6c.
+
+| A room of 3,000 is offered, each second | Gateway and sockets, MiB | The call's p99, ms | The slowest of three refusals of one more person, ms |
+| --- | --- | --- | --- |
+| 9,000 messages of one byte | 114 + 40 | 31 | 33 |
+| 100 messages of 16,000 bytes | 418 + 61 | 31 | 27 |
+| The same, to lines of 32 KB/s | 417 + 107 | 31 | 15 |
+| 300 attributes of 4,000 bytes | 416 + 132 | 32 | 36 |
+| 15,000 private messages, of which a fifth got `LIMIT` | 66 + 0 | 88 | 21 |
+| 30,000 lossy messages of 1,000 bytes | 71 + 0 | 25 | 14 |
+| 100 messages, where everybody has 4,000 bytes of attributes* | 92 + 0 | 49 | 14, of one |
+
+In the three cases of large events, about 2,000 clients were cut off for not reading, as the limits say. They had too little CPU or line for that feed. On the busy machine one refusal took 7 s, measured in the starved clients' own process.
+
+| Unfinished input | 3064c14f | Gateway and sockets, MiB | The call's p99, ms |
+| --- | --- | --- | --- |
+| 3,000 of LiveKit's clients each send all but a byte of 1 MiB* | Died, with 2,000 | 1,018 + 365 | 79 |
+| 300 hellos a second that each unpack to 1 MiB* | Died | 512 + 3 | **926** |
+| 3,000 beacons with 20,000 tracks, which never end* | Died | 106 + 2 | 113 |
+| 3,000 requests with 60 KB of short headers, which never end* | Died | 994 + 131 | **1,198** |
+| 8,000 connections each send all but a byte of 65,000 | Not played | 352 + 338 | 19 |
+| 3,000 joins with 200 tracks | Not played | 167 + 0 | 20 |
+
+**Left.** The two slow cases are work that is done before a connection has a room, and so outside the rooms' turns. We did not play them again on a quiet machine, or try a fix.
+We did not play the limits on tracks, guests or the admin API, nor several limits at once. What a LiveKit call keeps of its offers is bounded only for each call.
