@@ -267,10 +267,15 @@ export class Media {
     if (!reach.lost && reach.judge.needsProbe(performance.now())) this.stalled();
     if (!(peer.route.relayAddresses.length || peer.steering.canDetour) || peer !== this.peer) return;
     const verdict = this.#fallback.look(readBytesReceived(stats), performance.now());
-    const cannotProbe = peer.steering.canDetour && !this.listener.served();
-    if (cannotProbe && this.#fallback.dark(performance.now())) this.#detour(peer);
+    const dark = this.#searchesAlone(peer) && this.#fallback.dark(performance.now());
+    if (dark && !peer.steering.resting) this.#detour(peer);
     else if (verdict === "ask for a probe") this.session.send({ case: "report", value: { probe: true } });
     else if (verdict === "lost") this.#turnAway(peer);
+  }
+
+  /** With no gateway to ask for a probe, the silence alone decides when ICE restarts. */
+  #searchesAlone({ steering }: Peer): boolean {
+    return steering.canDetour && !this.listener.served();
   }
 
   async #judgeUplink(peer: Peer, { unheardMs, probed }: Route): Promise<void> {
@@ -432,7 +437,7 @@ export class Media {
         this.#relayed = peer.route.relayAddresses.length > 0 && !isRelayed(peer.route);
       } else if (!this.#broken) {
         // A new connection has to wait for the store, and a browser soon stops trying the old one.
-        if (this.#rebuilding) peer.steering.regather();
+        if (this.#rebuilding && !this.#searchesAlone(peer)) peer.steering.regather();
         this.#giveUpLater(peer);
       }
       this.#rebuild();

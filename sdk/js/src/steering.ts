@@ -23,6 +23,8 @@ const confirmTimeoutMs = 900;
 const returnTimeoutMs = { first: 4000, last: 60_000 };
 // Firefox keeps the sockets of earlier TURN allocations until their connection closes, and can make none beyond about 120.
 const mostAllocations = 90;
+// Each also slows its next restart. So with TURN its detours that lead nowhere are twice as far apart each time.
+const vainDetourSpacingMs = { first: 2000, last: 16_000 };
 
 type ChooseIce = (route: Route, offer: string) => Promise<RemoteIce>;
 
@@ -56,6 +58,8 @@ export class Steering {
   #listsDetour = false;
   /** The first standby has failed as such a way, so the second is listed too. */
   #listsSecond = false;
+  /** When a detour was last asked for, and the wait that follows. It is unset once media has found a way. */
+  #vainDetour: { at: number; waitMs: number } | undefined;
   /** How long the last detour was kept before the direct way was tried, or 0 if media takes none. */
   #detourMs = 0;
   /** Set when a route's SSRCs were last confirmed by a restart. */
@@ -98,6 +102,12 @@ export class Steering {
     return !!this.#checklist && this.peer.route().standby !== 0n;
   }
 
+  /** Another detour so soon would cost Firefox TURN allocations that it will need for a successor. */
+  get resting(): boolean {
+    const [last, allocates] = [this.#vainDetour, !this.#libwebrtc && this.#allocations.all > 0];
+    return allocates && !!last && performance.now() - last.at < last.waitMs;
+  }
+
   /** Media goes to the owner through its standby. */
   get detoured(): boolean {
     return this.#detourMs > 0;
@@ -128,8 +138,8 @@ export class Steering {
       [this.#listsDetour, this.#listsSecond, this.#detourMs] = [false, false, 0];
       this.#awaitNomination(promoted ? stallMs : restartTimeoutMs.first);
     } else if (this.canDetour && this.#checklist?.listsDetour && !sameStandbys(before, route)) {
-      // The one that media goes by may be about to stop.
-      this.#listsSecond = false;
+      // The one that media goes by may be about to stop. A first that is stays on as the second, for want of another.
+      this.#listsSecond &&= route.secondStandby !== before.standby;
       this.#planDetour();
     }
     this.#reviewSoon();
@@ -144,6 +154,9 @@ export class Steering {
 
   /** Regathers, and also looks for a way through the standby. The owner prefers the direct one, if both work. */
   detour(): void {
+    const { first, last } = vainDetourSpacingMs;
+    const waitMs = this.#vainDetour ? Math.min(2 * this.#vainDetour.waitMs, last) : first;
+    this.#vainDetour = { at: performance.now(), waitMs };
     // The present detour has failed, if there is one.
     this.#listsSecond ||= this.detoured;
     this.#tryWays();
@@ -265,6 +278,7 @@ export class Steering {
   }
 
   #arrived(way: Way): void {
+    this.#vainDetour = undefined;
     const { first, last } = returnTimeoutMs;
     this.#detourMs = way === "detour" ? Math.min(2 * this.#detourMs || first, last) : 0;
     if (this.detoured) this.#review = setTimeout(() => this.#tryWays(), this.#detourMs);
