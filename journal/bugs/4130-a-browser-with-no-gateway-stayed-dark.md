@@ -27,5 +27,9 @@ The second row was 4.2 and 4.9 s while a failed detour was first tried again by 
 
 **Cost.** A publisher's posted route grows by about 15 bytes. A browser whose owner is dead, with no store and no gateway, restarts ICE every 2.2 s. Somebody who asks both standbys takes one of each one's 256 detours.
 
+**In doubt.** "slots move to fresh SSRCs in a store outage, and again at a crash at its end" failed in one of three runs with this fix, on a busy machine: 6,592 ms against 5,500. That was not traced.
+A takeover that waits out the new leader's guard comes at about the time of the browser's second restart, which may delay it. A short form of that test was played side by side with and without those restarts, eight times each.
+With a prompt takeover the last person heard again after 2.0 to 3.2 s, and 1.7 to 3.1 s without. With the owner dead for 2 to 3 s of the outage it was 1.5 to 3.6 s from the outage's end, and 1.9 to 5.0 s without. So that neither shows a cost nor rules one out.
+
 **Tests.** "needs no gateway to find a standby that it reaches" and "needs none to learn that it is not heard" in `sdk/js/test/detour.test.ts`, "a publisher with no gateway follows what the others can play, and what they watch" in `codecs.test.ts`,
 `client.TestAPublisherWithNoGatewayFollowsTheWishesInAPostedRoute` and `client.TestAClientGoesByTheSecondStandbyIfTheFirstLeadsNowhere`.
