@@ -40,9 +40,15 @@ func (s *State) Door(undecidedFrom time.Duration) *clusterpb.Door {
 	}
 	door, beforeUs := &clusterpb.Door{MeetingId: uint64(s.MeetingID())}, undecidedFrom.Microseconds()
 	door.Removals = slices.DeleteFunc(s.RemovalsInForce(undecidedFrom), func(r *logpb.Removal) bool { return joining.DateOf(r) >= beforeUs })
-	isClosed := s.Policy().GetLocked() || s.Policy().GetWaitingRoom()
-	if setUs := s.timeline.GetPolicyUs(); isClosed && setUs < beforeUs {
-		door.Policy, door.PolicyUs = s.Policy(), setUs
+	locked, waits := s.Policy().GetLocked() && s.door.lockUs < beforeUs, s.Policy().GetWaitingRoom() && s.door.waitingRoomUs < beforeUs
+	if locked {
+		door.PolicyUs = s.door.lockUs
+	}
+	if waits {
+		door.PolicyUs = max(door.PolicyUs, s.door.waitingRoomUs)
+	}
+	if locked || waits {
+		door.Policy = &signalpb.Policy{Locked: &locked, WaitingRoom: &waits}
 	}
 	if door.Policy == nil && len(door.Removals) == 0 {
 		return nil

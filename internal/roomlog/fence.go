@@ -80,6 +80,9 @@ func fence(t *Table, header Header, era uint32, time int64, lineage uint64) []by
 	} else if lineage != 0 { //mutant:lift-floor
 		d.Header.Floor, d.Header.NoticeOwed = liftedFloor(t, d.Header.Time, lineage), true
 	}
+	if d.Header.Generation() != header.Generation() {
+		d.Header.GenerationBegan = d.Header.Time
+	}
 	return append(d.Header.appendTo(nil, d.format), d.ops...)
 }
 

@@ -99,8 +99,8 @@ type Header struct {
 	Reserve Reserve
 	// Silent has the owners that were not known to run at Time. It is stored from version.RunningTotals on.
 	Silent []LastRan
-	// EraBegan is the Time of the era's first batch. It is stored from version.RestoreDates on, and is 0 for an earlier era.
-	EraBegan int64
+	// EraBegan and GenerationBegan are the Time of each one's first batch. They are stored from version.RestoreDates on, and are 0 for earlier ones.
+	EraBegan, GenerationBegan int64
 }
 
 // Drain is an operator's drain of a worker.
@@ -173,7 +173,7 @@ func (h *Header) appendTo(b []byte, format uint64) []byte {
 		b = appendLastRan(b, h.Silent)
 	}
 	if h.Version() >= version.RestoreDates {
-		b = appendNumbers(b, uint64(h.EraBegan))
+		b = appendNumbers(b, uint64(h.EraBegan), uint64(h.GenerationBegan))
 	}
 	return b
 }
@@ -217,7 +217,7 @@ func readHeader(r *reader) (_ Header, format uint64, _ error) {
 		h.Silent = readLastRan(r)
 	}
 	if h.version >= version.RestoreDates {
-		h.EraBegan = int64(r.number())
+		h.EraBegan, h.GenerationBegan = int64(r.number()), int64(r.number())
 	}
 	return h, format, r.err
 }

@@ -191,6 +191,20 @@ func TestALateOwnersLockOutlastsAnotherChangeOfPolicy(t *testing.T) {
 	})
 }
 
+func TestALateOwnersLockOutlastsAChangeOfPolicyThatIsPending(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		admission := d.admission("host")
+		admission.Grants.Moderate = true
+		host := d.join(admission)
+		d.w.Run(standbyLag)
+		restore := d.backUpDisks()
+		d.admin(`policy {locked: true}`)
+		d.w.after(10*ms, nil, func() { host.submit(changeOf(`policy {max_participants: 50}`)) })
+		d.missRollCall(4*time.Second, restore)
+		expect(t, "the meeting is locked", d.state().Policy().GetLocked(), true)
+	})
+}
+
 func TestALateOwnerPassesOnNothingThatHadYetToCommit(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		admission := d.admission("host")

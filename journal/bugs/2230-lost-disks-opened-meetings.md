@@ -38,7 +38,7 @@ That takes it as it would a backup's, by the dates and only to keep people out. 
 
 **Tests.** `TestALockOutlastsAnOwnerThatHasNoStandbyAndMissesTheRollCall` has lost its mark, and now plays a removal and a new era too. `TestALateOwnerUndoesNothingThatWasDecidedSince` and `TestALateOwnerPassesOnNothingThatHadYetToCommit` hold its guards.
 
-A model that tested this found that any later change of policy dropped the lock, since a policy had one date. The lock and the waiting room now have their own (`TestALateOwnersLockOutlastsAnotherChangeOfPolicy`).
+A model that tested this found that any later change of policy dropped the lock, since a policy had one date. The lock and the waiting room now have their own, in the successor and in the late owner (`TestALateOwnersLockOutlastsAnotherChangeOfPolicy`, `TestALateOwnersLockOutlastsAChangeOfPolicyThatIsPending`).
 
 **Cost.** Ten small messages for each closed meeting whose owner is replaced alive after most nodes have restarted. It needs version 7.
 

@@ -24,6 +24,8 @@
 
 The same time now dates a founding. By the era's number, a fast clock had put that after the deletions that followed it.
 
+A model that tested the fix found the same if the nodes just start, with no era. A backup now names its shard's generation, and the header keeps when the present one began (`TestALaterGenerationIsALossWhateverTheClockSays`). If the nodes start together twice before the restore, the first of those starts is not known.
+
 **Tests.** `TestADeletionInAStoreThatAFastClockHasFoundedOutranksABackup` and `TestWhatIsSetInANewEraIsLaterThanABackupWhateverTheClockSays` in `room/restoring`, and the finder's scene.
 
-**Cost.** Each batch and each of the leader's heartbeats is 8 to 10 bytes longer. It needs version 7.
+**Cost.** Each batch and each of the leader's heartbeats is 16 to 22 bytes longer. It needs version 7.

@@ -91,7 +91,9 @@ type BackupSource struct {
 	Store uint64                 `protobuf:"fixed64,1,opt,name=store,proto3" json:"store,omitempty"`
 	Era   uint32                 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
 	// On the shard's clock, before the part was read.
-	Taken         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=taken,proto3" json:"taken,omitempty"`
+	Taken *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=taken,proto3" json:"taken,omitempty"`
+	// The shard's, from version 7. Any other shows that its nodes have started together since, whatever their clocks say.
+	Generation    uint32 `protobuf:"varint,1010,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +147,13 @@ func (x *BackupSource) GetTaken() *timestamppb.Timestamp {
 		return x.Taken
 	}
 	return nil
+}
+
+func (x *BackupSource) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 // BackupRoom has either a saved room or some of a room's removals.
@@ -555,11 +564,14 @@ const file_adminpb_backup_proto_rawDesc = "" +
 	"BackupPart\x123\n" +
 	"\x06source\x18\x01 \x01(\v2\x1b.lantern.admin.BackupSourceR\x06source\x12/\n" +
 	"\x05rooms\x18\x02 \x03(\v2\x19.lantern.admin.BackupRoomR\x05rooms\x12\x1b\n" +
-	"\tnext_page\x18\x03 \x01(\tR\bnextPage\"h\n" +
+	"\tnext_page\x18\x03 \x01(\tR\bnextPage\"\x89\x01\n" +
 	"\fBackupSource\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\rR\x03era\x120\n" +
-	"\x05taken\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\"\x9f\x01\n" +
+	"\x05taken\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05taken\x12\x1f\n" +
+	"\n" +
+	"generation\x18\xf2\a \x01(\rR\n" +
+	"generation\"\x9f\x01\n" +
 	"\n" +
 	"BackupRoom\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +

@@ -1840,8 +1840,9 @@ type LeaderHeartbeat struct {
 	Lineage uint64 `protobuf:"varint,8,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The era began on empty disks.
 	Founded bool `protobuf:"varint,140,opt,name=founded,proto3" json:"founded,omitempty"`
-	// When the era began, on the shard's clock, or 0 if that was before version 7.
-	EraBeganUs int64 `protobuf:"varint,1015,opt,name=era_began_us,json=eraBeganUs,proto3" json:"era_began_us,omitempty"`
+	// When the era and the generation began, on the shard's clock, or 0 if that was before version 7.
+	EraBeganUs        int64 `protobuf:"varint,1015,opt,name=era_began_us,json=eraBeganUs,proto3" json:"era_began_us,omitempty"`
+	GenerationBeganUs int64 `protobuf:"varint,1016,opt,name=generation_began_us,json=generationBeganUs,proto3" json:"generation_began_us,omitempty"`
 	// The cluster version that the shard has committed.
 	ClusterVersion uint32 `protobuf:"varint,71,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The version of the list of shards that the shard has committed, or 0 if it has none.
@@ -1950,6 +1951,13 @@ func (x *LeaderHeartbeat) GetFounded() bool {
 func (x *LeaderHeartbeat) GetEraBeganUs() int64 {
 	if x != nil {
 		return x.EraBeganUs
+	}
+	return 0
+}
+
+func (x *LeaderHeartbeat) GetGenerationBeganUs() int64 {
+	if x != nil {
+		return x.GenerationBeganUs
 	}
 	return 0
 }
@@ -5459,7 +5467,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x0fmedia_addresses\x18* \x03(\tR\x0emediaAddresses\x12\x12\n" +
 	"\x04cell\x18, \x01(\rR\x04cell\x12&\n" +
 	"\x0eserved_lineage\x18\xa0\x06 \x01(\x04R\rservedLineageJ\x04\b\n" +
-	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b+\x10,\"\xb5\x03\n" +
+	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b+\x10,\"\xe6\x03\n" +
 	"\x0fLeaderHeartbeat\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bprogress\x18\x02 \x01(\x04R\bprogress\x12\x17\n" +
@@ -5472,7 +5480,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\alineage\x18\b \x01(\x04R\alineage\x12\x19\n" +
 	"\afounded\x18\x8c\x01 \x01(\bR\afounded\x12!\n" +
 	"\fera_began_us\x18\xf7\a \x01(\x03R\n" +
-	"eraBeganUs\x12'\n" +
+	"eraBeganUs\x12/\n" +
+	"\x13generation_began_us\x18\xf8\a \x01(\x03R\x11generationBeganUs\x12'\n" +
 	"\x0fcluster_version\x18G \x01(\rR\x0eclusterVersion\x12!\n" +
 	"\flist_version\x18d \x01(\x04R\vlistVersion\x12\x1f\n" +
 	"\n" +

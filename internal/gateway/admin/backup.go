@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/lanternwork/lantern/internal/room/replica"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -91,6 +92,9 @@ func (c *call) backUp() (*adminpb.BackupPart, error) {
 	}
 	taken := timestamppb.New(time.UnixMicro(c.Store.Time(page.shard).Microseconds()))
 	part := &adminpb.BackupPart{Source: &adminpb.BackupSource{Store: leader.GetStore(), Era: leader.GetEra(), Taken: taken}}
+	if leader.GetClusterVersion() >= version.RestoreDates {
+		part.Source.Generation = leader.GetGeneration()
+	}
 	read := c.backUpSaved
 	if page.inLogs {
 		read = c.backUpLogs

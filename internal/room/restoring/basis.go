@@ -36,10 +36,14 @@ func Basis(source *adminpb.BackupSource, shards []*clusterpb.LeaderHeartbeat, mi
 		switch own := shards[i]; {
 		case own.GetEra() == source.GetEra():
 			basis.LostUs = firstRestartAfter(basis.GetTakenUs(), shards)
+			// A slow clock may date a later generation before the backup.
+			if beganUs := own.GetGenerationBeganUs(); source.GetGeneration() != 0 && own.GetGeneration() != source.GetGeneration() && beganUs != 0 {
+				basis.LostUs = min(cmp.Or(basis.GetLostUs(), beganUs), beganUs)
+			}
 			return basis
 		// An earlier era is back on old disks. One that a slow clock has just founded has no later generation.
 		case own.GetEra() < source.GetEra() && own.GetGeneration() > own.GetEra():
-			basis.LostUs = basis.GetTakenUs()
+			basis.LostUs = min(earliestUs, cmp.Or(own.GetGenerationBeganUs(), earliestUs))
 			return basis
 		}
 		heirs = shards[i : i+1]

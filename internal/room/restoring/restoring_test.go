@@ -140,6 +140,24 @@ func TestWhatIsSetInANewEraIsLaterThanABackupWhateverTheClockSays(t *testing.T) 
 	}
 }
 
+// The nodes just started on old disks, and their slow clock showed 70.
+func TestALaterGenerationIsALossWhateverTheClockSays(t *testing.T) {
+	source := &adminpb.BackupSource{Store: 1, Era: 10, Generation: 10, Taken: timestamppb.New(epochs.StartOfEra(100))}
+	for name, c := range map[string]struct {
+		era, generation uint32
+		lostUs          int64
+	}{
+		"the backup's era":        {10, 70, at(70)},
+		"an earlier era":          {5, 70, at(70)},
+		"the backup's generation": {10, 10, 0},
+	} {
+		own := &clusterpb.LeaderHeartbeat{Store: 1, Era: c.era, Generation: c.generation, GenerationBeganUs: at(c.generation), TimeUs: at(120)}
+		if got := Basis(source, []*clusterpb.LeaderHeartbeat{own}, false).GetLostUs(); got != c.lostUs {
+			t.Errorf("in %s the loss is dated %d", name, got)
+		}
+	}
+}
+
 // Workers have kept the shard's clock right, and the era's number follows the nodes' fast one.
 func TestADeletionInAStoreThatAFastClockHasFoundedOutranksABackup(t *testing.T) {
 	source := &adminpb.BackupSource{Store: 1, Era: 10, Taken: timestamppb.New(epochs.StartOfEra(100))}
