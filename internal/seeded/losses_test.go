@@ -280,6 +280,23 @@ func TestSomebodyWhoTimedOutInALostLogAndComesBackIsNotBilledAgain(t *testing.T)
 	})
 }
 
+// Nobody times out in an outage, so her owner goes on reading her until it dies.
+func TestANewEraBillsNoTimeAfterSomebodyHasHungUp(t *testing.T) {
+	knownbug.Expect(t, "her time is that of her stay, or is marked")
+	atDesk(t, func(d *desk) {
+		s, ada := d.w.Store, d.arrive(d.asking("ada"))
+		d.w.Run(standbyLag)
+		s.Depose(20 * second)
+		ada.hangUp()
+		d.w.Run(19 * second)
+		d.owner().Kill()
+		s.restore = func() { s.lineage++ }
+		d.w.Run(8 * second)
+		bill := lastBill(d.entries())
+		expect(t, "her time is that of her stay, or is marked", bill.Seconds <= 7 || bill.Vanished, true)
+	})
+}
+
 func TestALeaveThatAnOutageHeldUpEndsTheStayWhenItWasWanted(t *testing.T) {
 	for name, leave := range map[string]func(*desk, *deskSession){
 		"it is pending": func(d *desk, s *deskSession) {

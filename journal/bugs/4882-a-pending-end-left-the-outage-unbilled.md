@@ -24,3 +24,4 @@ An owner that hands its room back recounts the ends that are still pending in th
 **Cost.** While commits take over 100 ms, each departure takes a second entry, and its webhook waits for one more commit. Recounts need version 7.
 
 **Left.** If the room moves between the two commits, the first summary stands. Somebody who never had media, and hangs up while an end is pending, is given the time until that commits.
+So is somebody who hangs up in an outage that ends in a new era, up to her owner's death, since the standby bills her by its last reading. A model that tested the fix found that too late for a repair, and `TestANewEraBillsNoTimeAfterSomebodyHasHungUp` is marked.
