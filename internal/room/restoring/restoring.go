@@ -126,7 +126,8 @@ func WantsRemovals(basis *clusterpb.RestoreBasis) bool {
 func TakesRemoval(basis *clusterpb.RestoreBasis, backup, removal, readmission *logpb.Removal) bool {
 	live := cmp.Or(removal, readmission)
 	readmittedSince := readmission != nil && (readmission.UntilUs >= backup.GetUntilUs() || isSinceLoss(basis, joining.DateOf(readmission)))
-	if readmittedSince || live != nil && live.GetCutoffUs() >= backup.GetCutoffUs() { //mutant:restore-spares-readmitted
+	liveIsLater := readmittedSince || live != nil && live.GetCutoffUs() >= backup.GetCutoffUs()
+	if liveIsLater { //mutant:restore-spares-readmitted
 		return false
 	}
 	return true
