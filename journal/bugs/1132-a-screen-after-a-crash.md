@@ -20,7 +20,7 @@ So no worker that needs a keyframe can meet 2 s there. It would have to finish t
 
 ## In AV1
 
-At 45a7481d†, where the SDK sends screens in AV1, nine kills took 3.2 to 6.9 s. We guessed that the machine had been busy, and that was wrong. At 7af90ac37, on four cores with nothing else to do, twelve kills took 2.6 to 8.1 s.
+At 45a7481d†, where the SDK sends screens in AV1, nine kills took 3.2 to 6.9 s. We guessed that the machine had been busy, and that was wrong. At 7af90ac37†, on four cores with nothing else to do, twelve kills took 2.6 to 8.1 s.
 We read both browsers' statistics every 200 ms, and in six of the kills Chromium's own log too.
 
 | Part | Seconds | In which kills | Cause |
