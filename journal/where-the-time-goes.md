@@ -11,6 +11,7 @@ One cell and its clients fill a machine of 32 cores, so [those runs](one-cell.md
 5. **Who is still last in one cell, and does each fix of a tail show there?** Only separate machines have the bursts that a network drops. One cell of 35 machines answers it, and the whole fleet follows only if a cell passes.
 6. **What gives way first when one cell is pushed** with more people, more media, large rooms with media, slow disks, or two faults together?
 7. **Do the hosts withhold time because a core that has halted is slow to wake?** Twelve small machines answer it in a minute, with and without a task of the lowest priority that keeps each core awake.
+8. **Do the rules for a jam help a real cell whose network is full?** [A small rig](bugs/4760-a-cell-whose-network-is-full-collapses.md) showed them only with a lower threshold than the one that ships. One run of `limit-media.yaml` on the 42 machines of a cell answers it.
 
 ## Method
 
