@@ -222,6 +222,13 @@ The scenarios are `scenarios/bench/limit-*.yaml`. Each was played once, on the b
 | 3, at d0ac8bc5 | Faults in pairs | A successor's freeze, and a freeze with the leader or a gateway, had a p99 of 438 to 569 | A kill 2 s after a zone's freeze had 2,351. A zone's kill had 4,882, since its 30,000 clients [jammed the other gateways](bugs/4681-a-crashed-gateways-clients-jammed-the-others.md) |
 | 9, at bc32ec18 | The same, on poor hosts | Every fault's p99 was under 640, and that kill's 426 | It failed for 821 bystanders, 388 unexplained gaps and 177 slow drains. The zone that was killed had nearly empty gateways, so the run says nothing of the jam |
 
+The first two were played again at 7ebf6b0a, once each, on quiet hosts. **Neither network filled, so question 8 is still open,** and the gain may be the hosts'. No room moved as `impaired` or `unreachable`, and both runs kept every promise of safety.
+
+| Push | It reached | A kill's p99, at worst | It failed for |
+| --- | --- | --- | --- |
+| More media | 930,000 packets a second, with no join refused | 208 | 547 bystanders' gaps and one unexplained. The longest gap was 3,054. Late in the run, 14 rooms moved for quarantine |
+| More people | 120,000 people, with 29 joins refused | 195 | 46 bystanders' gaps and 78 unexplained, of up to 567. One worker was failed for a silence of 83 ms. A calm acknowledgement took 158 at p99 |
+
 Run 5 also had 818 of `wrong_media`, which were [very probably only late](bugs/4702-an-overtaken-packet-counted-as-wrong.md). Run 13 had none.
 
 ### One worker's storm

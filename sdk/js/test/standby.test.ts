@@ -68,8 +68,11 @@ afterAll(() => {
   for (const link of links) link.close();
 });
 
-async function replaceStandbysWithoutLoss(): Promise<void> {
-  const [before, [owner]] = [await lost(), await both((browser) => browser.worker())];
+/** Returns what each browser has lost, or nothing if the room has moved meanwhile. */
+async function replaceStandbys(): Promise<number[] | undefined> {
+  await both((browser) => browser.standsBy());
+  const owners = () => both((browser) => browser.worker());
+  const [before, [owner]] = [await lost(), await owners()];
   const standbys = () => both((browser) => browser.standby());
   const first = await standbys();
   await Promise.all(
@@ -79,7 +82,14 @@ async function replaceStandbysWithoutLoss(): Promise<void> {
     .poll(async () => (await standbys()).every((now, index) => now && now !== first[index]))
     .toBe(true);
   await flowing();
-  expect(await lost()).toEqual(before);
+  const losses = (await lost()).map((now, index) => now - (before[index] ?? 0));
+  return (await owners()).every((now) => now === owner) ? losses : undefined;
+}
+
+// A worker on a machine that stalls is drained. That round measures a drain, which handoff.test.ts judges.
+async function replaceStandbysWithoutLoss(): Promise<void> {
+  const losses = (await replaceStandbys()) ?? (await replaceStandbys());
+  expect(losses, "the losses of a round in which the room stayed").toEqual([0, 0]);
 }
 
 test("standbys are replaced without the loss of a packet", replaceStandbysWithoutLoss);

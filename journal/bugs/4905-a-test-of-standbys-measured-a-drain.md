@@ -1,0 +1,10 @@
+# 4905. A test of standbys measured a drain
+
+**Found by** "standbys are replaced without the loss of a packet", in one of four full runs of CI after the fix of [bug 4800](4800-a-nomination-overtook-media.md). Firefox lost six packets.
+
+**Cause.** We first suspected that fix. But the workers logged over a dozen stops of 61 to 116 ms in four seconds, and both browsers reported a seamless handoff that the test had not asked for. So the room was drained, most likely for that stutter. The store's log was not kept.
+Firefox [can lose a few packets](../../docs/known-issues.md#media-under-load) in a drain on a busy machine. We infer that it lost these there. A stop of over 100 ms just before a nomination could also have outlasted the delay of bug 4800.
+
+**Fix.** Only the test has changed. A round in which the room moves is played once more. It fails if the room moves in both, and a round in which the room stays must still lose nothing.
+
+**Test.** We did not provoke that drain again.
