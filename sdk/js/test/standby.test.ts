@@ -68,8 +68,9 @@ afterAll(() => {
   for (const link of links) link.close();
 });
 
-/** Returns what each browser has lost, or nothing if the room has moved meanwhile. */
+/** Returns what each browser has lost, or nothing if the room was drained meanwhile. */
 async function replaceStandbys(): Promise<number[] | undefined> {
+  await rig.cluster.whole();
   await both((browser) => browser.standsBy());
   const owners = () => both((browser) => browser.worker());
   const [before, [owner]] = [await lost(), await owners()];
@@ -83,13 +84,15 @@ async function replaceStandbys(): Promise<number[] | undefined> {
     .toBe(true);
   await flowing();
   const losses = (await lost()).map((now, index) => now - (before[index] ?? 0));
-  return (await owners()).every((now) => now === owner) ? losses : undefined;
+  const crashes = await both((browser) => browser.events(/^handoff abrupt/));
+  const drained = (await owners()).some((now) => now !== owner) && crashes.flat().length === 0;
+  return drained ? undefined : losses;
 }
 
 // A worker on a machine that stalls is drained. That round measures a drain, which handoff.test.ts judges.
 async function replaceStandbysWithoutLoss(): Promise<void> {
   const losses = (await replaceStandbys()) ?? (await replaceStandbys());
-  expect(losses, "the losses of a round in which the room stayed").toEqual([0, 0]);
+  expect(losses, "the losses of a round with no drain").toEqual([0, 0]);
 }
 
 test("standbys are replaced without the loss of a packet", replaceStandbysWithoutLoss);
